@@ -18,14 +18,7 @@ func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
 	hub.do("announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
 
 	// The authority has gone back to its backup, and replaces the name again.
-	clinic := &member{place: place{t, t.TempDir()}, name: "clinic", listen: freeAddress()}
-	request := clinic.do("init", "clinic", "--listen", clinic.listen, "--api", freeAddress())
-	clinic.do("join", backup.do("network", "enroll", "--replace", request))
-	clinic.do("friend", "add", hub.do("friend", "card", "--address", hub.listen))
-	var err error
-	clinic.api, err = client.Open(clinic.dir)
-	check(t, err)
-	t.Cleanup(clinic.kill)
+	clinic := replaceClinic(backup, hub)
 	hub.start()
 	clinic.start()
 	eventually(t, "the hub to see the clash", func() bool { return strings.Contains(hub.log.String(), "has revoked clinic") })
@@ -33,4 +26,44 @@ func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
 	if status := clinic.do("status"); !strings.Contains(status, "replace it once more") {
 		t.Error(status)
 	}
+}
+
+func replaceClinic(authority place, hub *member) *member {
+	t := hub.t
+	clinic := &member{place: place{t, t.TempDir()}, name: "clinic", listen: freeAddress()}
+	request := clinic.do("init", "clinic", "--listen", clinic.listen, "--api", freeAddress())
+	clinic.do("join", authority.do("network", "enroll", "--replace", request))
+	clinic.do("friend", "add", hub.do("friend", "card", "--address", hub.listen))
+	var err error
+	clinic.api, err = client.Open(clinic.dir)
+	check(t, err)
+	t.Cleanup(clinic.kill)
+	return clinic
+}
+
+func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	hub := enroll(authority, "hub")
+	befriend(hub, enroll(authority, "clinic"))
+	backup := place{t, t.TempDir()}
+	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	var history string
+	for range 3 {
+		history += authority.do("network", "revoke", "clinic") + "\n" + authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")) + "\n"
+		hub.do("announce", history)
+	}
+	const remedy = "network revoke clinic --generation 3"
+	hub.refuses(remedy, "announce", backup.do("network", "revoke", "clinic"))
+
+	refused := replaceClinic(backup, hub)
+	hub.start()
+	refused.start()
+	eventually(t, "the clinic to be told", func() bool { status, _, _ := refused.try("", "status"); return strings.Contains(status, remedy) })
+	refused.kill()
+
+	hub.do("announce", backup.do(strings.Fields(remedy)...))
+	hub.log.awaits(t, "has revoked clinic")
+	replaceClinic(backup, hub).start()
+	hub.log.awaits(t, "the link to clinic is up")
 }

@@ -14,18 +14,23 @@ import (
 )
 
 func revokeCommand() *cobra.Command {
+	var reached uint8
 	cmd := leaf("revoke NAME", "Take a name from its keys for good, and print the notice", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
 		name, err := identity.ParseName(args[0])
 		if err != nil {
 			return err
 		}
-		notice, err := folder.Revoke(dir, name)
+		if reached > identity.LastGeneration {
+			return fmt.Errorf("--generation is at most %d", identity.LastGeneration)
+		}
+		notice, err := folder.Revoke(dir, name, identity.Generation(reached))
 		if err != nil {
 			return err
 		}
 		note(`Revoked %s. That takes effect once you give this notice to "voltmesh announce" at any other node.`, name)
 		return say("%s", notice)
 	})
+	cmd.Flags().Uint8Var(&reached, "generation", 0, "after a restore of the authority, the `NUMBER` that a node asks for")
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	return cmd
 }
@@ -46,7 +51,11 @@ func announceCommand() *cobra.Command {
 		for _, line := range all.Remains {
 			note("Line %d was skipped. If it is a part of a notice, copy all of that again.", line)
 		}
+		latest := identity.NewNotices(n.Membership.Network.Authority)
 		for _, notice := range all.Notices {
+			latest.Add(notice) // each is genuine, and a text has fewer than a set takes
+		}
+		for _, notice := range latest.All() {
 			err = errors.Join(err, announceNotice(n, dir, notice))
 		}
 		slices.SortFunc(all.Permits, func(a, b identity.Permit) int { return cmp.Compare(a.Serial, b.Serial) })
@@ -77,8 +86,9 @@ func announceNotice(n folder.Node, dir string, notice identity.Notice) error {
 		return err
 	}
 	switch held := set.Of(notice.Name); {
-	case !slices.Contains(held, notice):
-		note("This node has a later notice about %s, which stands.", notice.Name)
+	case !slices.Contains(held, notice) && !(notice.Revokes() && set.Revoked(notice.Name)):
+		return fmt.Errorf("this node has a later notice, which stands: %s %s. If the one that you gave is new, the authority has gone back to a backup: %s there, and %s",
+			notice.Name, either(set.Revoked(notice.Name), "is revoked", "has other keys"), held[0].Remedy(), either(notice.Revokes(), "announce what that prints", "replace the key once more"))
 	case len(held) > 1:
 		return fmt.Errorf("the authority has given %s to two keys, and neither has it now: replace it once more", notice.Name)
 	case notice == n.Membership.Notice:

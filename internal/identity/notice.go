@@ -48,6 +48,11 @@ func (n Notice) IssuedBy(authority VerifyKey) bool {
 // Revokes reports whether the notice leaves its name with no keys.
 func (n Notice) Revokes() bool { return n.Keys == PublicKeys{} }
 
+// Remedy says how an authority that has forgotten the notice can overrule it.
+func (n Notice) Remedy() string {
+	return fmt.Sprintf(`run "voltmesh network revoke %s --generation %d"`, n.Name, n.Generation)
+}
+
 // rank is higher for a later notice of the same name.
 func (n Notice) rank() int { return 2*int(n.Generation) + int(wire.Bit(n.Revokes(), 1)) }
 

@@ -141,8 +141,9 @@ func Replace(dir string, request identity.Request) (identity.Membership, error) 
 	return m, err
 }
 
-// Revoke returns the notice that takes a name from its keys. Only Replace gives it again.
-func Revoke(dir string, name identity.Name) (notice identity.Notice, _ error) {
+// Revoke returns the notice that takes a name from its keys. Only Replace gives it again. An authority that has gone back
+// to a backup must be told the generation that nodes have reached.
+func Revoke(dir string, name identity.Name, reached identity.Generation) (notice identity.Notice, _ error) {
 	a, err := openAuthority(dir)
 	if err != nil {
 		return notice, err
@@ -152,8 +153,8 @@ func Revoke(dir string, name identity.Name) (notice identity.Notice, _ error) {
 		if err != nil {
 			return err
 		}
-		if notice = history[len(history)-1]; !notice.Revokes() {
-			notice, err = a.issue(history, notice.Generation, identity.PublicKeys{})
+		if notice = history[len(history)-1]; !notice.Revokes() || notice.Generation < reached {
+			notice, err = a.issue(history, max(notice.Generation, reached), identity.PublicKeys{})
 		}
 		return err
 	})

@@ -8,8 +8,8 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// Two keys that were given one generation of a name get no link, so neither would ever hear why. A friend therefore
-// answers a genuine, new dial of either with the other's notice, and with nothing else.
+// An authority that has gone back to a backup gives a name a generation that it has had. Those keys get no link, so they would
+// never hear why. A friend therefore answers a genuine, new dial of theirs with the notice that overrules them, and with nothing else.
 
 // clashRest is the least time between two such answers.
 const clashRest = time.Second
@@ -20,38 +20,62 @@ type clash struct {
 	callers callers
 	id      wire.ID
 	notice  identity.Notice
-	other   identity.Notice
 	tellAt  time.Duration
+}
+
+// clashes are a Set's part in that. Only the authority can add to them.
+type clashes struct {
+	friends []identity.Name
+	list    []clash
+}
+
+func (c *clashes) has(n identity.Notice) bool {
+	return slices.ContainsFunc(c.list, func(k clash) bool { return k.notice == n })
 }
 
 // NoteClashes takes the names of all friends, with those that have no link. It must follow each notice about one.
 func (s *Set) NoteClashes(friends []identity.Name) {
-	known := s.clashes
-	s.clashes = nil
+	s.clashes.friends = friends
+	s.clashes.list = slices.DeleteFunc(s.clashes.list, func(c clash) bool { return !slices.Contains(friends, c.notice.Name) })
 	for _, name := range friends {
-		notices := s.self.Notices.Of(name)
-		if len(notices) != 2 {
-			continue
-		}
-		for i, n := range notices {
-			c := clash{stamper: s.stamperFor(n.Keys.Exchange), id: name.ID(), notice: n, other: notices[1-i]}
-			if j := slices.IndexFunc(known, func(k clash) bool { return k.notice == c.notice && k.other == c.other }); j >= 0 {
-				c = known[j]
+		for _, n := range s.self.Notices.Of(name) {
+			if s.isNewClash(n) {
+				s.addClash(n)
 			}
-			s.clashes = append(s.clashes, c)
 		}
 	}
 }
 
+func (s *Set) isNewClash(n identity.Notice) bool {
+	return !n.Revokes() && s.self.Notices.Overrule(identity.Certificate{Name: n.Name, Keys: n.Keys}) && slices.Contains(s.clashes.friends, n.Name) && !s.clashes.has(n)
+}
+
+func (s *Set) addClash(n identity.Notice) {
+	s.clashes.list = append(s.clashes.list, clash{stamper: s.stamperFor(n.Keys.Exchange), id: n.Name.ID(), notice: n})
+}
+
+// noteShown takes a notice that came with a dial. It reports false if it finds that forged.
+func (s *Set) noteShown(n identity.Notice) bool {
+	if s.isNewClash(n) {
+		if !n.IssuedBy(s.self.Authority) {
+			return false
+		}
+		s.addClash(n)
+	}
+	return true
+}
+
 func (s *Set) tellClash(now time.Duration, from Endpoint, id wire.ID, dial []byte) {
-	for i := range s.clashes {
-		c := &s.clashes[i]
+	for i := range s.clashes.list {
+		c := &s.clashes.list[i]
 		if c.id != id || len(dial) < knockSize || !c.stamped(dial, nil) {
 			continue
 		}
 		if _, _, isNew := c.callers.hear(dial, s.random); isNew && now >= c.tellAt {
+			held := s.self.Notices.Of(c.notice.Name)
+			other := held[slices.IndexFunc(held, func(n identity.Notice) bool { return n != c.notice })]
 			c.tellAt = now + clashRest
-			s.handler.Transmit(from, c.other.Append([]byte{version | kindNotice}))
+			s.handler.Transmit(from, other.Append([]byte{version | kindNotice}))
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (s *Set) receiveNotice(now time.Duration, r *wire.Reader) bool {
 	if s.Find(n.Name.ID()) == nil && !s.self.Notices.Revoked(n.Name) && !clashes { // a friend that is revoked has no link
 		return false
 	}
-	if s.Noticed(n) != nil {
+	if s.Noticed(n) != nil || !s.noteShown(n) {
 		s.noticeAt = now + forgedNoticeRest
 		return false
 	}

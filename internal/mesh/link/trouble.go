@@ -52,6 +52,9 @@ func (l *Link) noteDistance() {
 func (l *Link) Trouble() string {
 	if self := &l.set.self; len(self.Notices.Of(self.Certificate.Name)) > 1 {
 		return "the authority has given this node's name to two keys, and neither has it now: replace it once more"
+	} else if self.Notices.Overrule(self.Certificate) {
+		return fmt.Sprintf("the authority has taken this node's name from its keys. If its certificate is the newest, the authority has gone back to a backup: %s there, and replace the key once more",
+			self.Notices.Of(self.Certificate.Name)[0].Remedy())
 	}
 	if l.mismatch.until != 0 {
 		remedy := "ask its owner to upgrade it"
