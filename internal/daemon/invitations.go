@@ -23,6 +23,9 @@ import (
 // porterPause bounds the writes that others' letters can cause.
 const porterPause = 250 * time.Millisecond
 
+// porterRound is how soon an invitation's end, or a step of the time of day, is saved.
+const porterRound = 2 * time.Second
+
 type invitations struct {
 	invite.Porter
 	wake chan struct{}
@@ -42,6 +45,8 @@ func (d *daemon) startPorter(ctx context.Context) {
 				grown, again, wait = nil, time.After(wait), min(2*wait, lastPause)
 			} else if wait = porterPause; busy || grown == nil {
 				continue
+			} else if !p.Idle() {
+				again = time.After(porterRound)
 			}
 			select {
 			case <-ctx.Done():
@@ -56,8 +61,9 @@ func (d *daemon) startPorter(ctx context.Context) {
 // A lodge is an [invite.Node].
 type lodge struct{ desk }
 
-func (d lodge) Now() time.Time { return time.Now().Round(0) }
-func (d lodge) path() string   { return filepath.Join(d.options.Dir, folder.InvitationsFile) }
+func (d lodge) Running() time.Duration { return d.clock.Now() }
+func (d lodge) Wall() time.Time        { return time.Now().Round(0) }
+func (d lodge) path() string           { return filepath.Join(d.options.Dir, folder.InvitationsFile) }
 
 func (d lodge) Load() ([]byte, error) {
 	data, err := os.ReadFile(d.path())
@@ -106,11 +112,17 @@ func (d lodge) Friends() map[identity.Name]bool {
 func (d lodge) Removals() (map[identity.Name]int, error) { return folder.Removals(d.options.Dir) }
 
 func (d lodge) Befriend(card identity.Card) error {
-	friend, err := d.AddFriend(card)
+	friend, err := folder.AddInvitedFriend(d.options.Dir, card)
 	if err == nil {
-		d.log.Printf("%s is a friend by invitation: make a new backup", friend.Name)
+		d.takeEdit(friend.Certificate.Name, friend)
+		d.log.Printf("%s is a friend by invitation: make a new backup", friend.Certificate.Name)
 	}
 	return err
+}
+
+func (d lodge) Keys(name identity.Name) (latest identity.Generation, revoked bool) {
+	d.locked(func() { latest, revoked = d.notices.set.Generation(name), d.notices.set.Revoked(name) })
+	return latest, revoked
 }
 
 // The methods below are [api.Invitations].

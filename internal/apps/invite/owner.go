@@ -62,6 +62,10 @@ func (p *Porter) decide(name identity.Name, change func(*book, *talk, time.Time)
 
 func (p *Porter) yes(b *book, t *talk, now time.Time, address string, life time.Duration) error {
 	all := p.Node.Friends()
+	promised := b.count(func(other *talk) bool {
+		_, listed := all[other.Name]
+		return other != t && other.willing() && other.Stage != invited && !listed
+	})
 	var cause string
 	switch linked, friend := all[t.Name]; {
 	case t.Name == p.Self.Certificate.Name:
@@ -72,6 +76,8 @@ func (p *Porter) yes(b *book, t *talk, now time.Time, address string, life time.
 		cause = "an invitation travels through friends, so swap cards with a first one"
 	case len(all) >= node.MaxFriends && !friend:
 		cause = fmt.Sprintf("a node can have at most %d friends, so remove one first", node.MaxFriends)
+	case len(all)+promised >= node.MaxFriends && !friend:
+		cause = fmt.Sprintf("a node can have at most %d friends, and the invitations that it has accepted take the rest", node.MaxFriends)
 	case b.count((*talk).willing) >= MostOpen && !t.willing():
 		cause = fmt.Sprintf("%d invitations of this node are open, which is the most, so withdraw one first", MostOpen)
 	case address != withoutRadios(address):
@@ -86,7 +92,7 @@ func (p *Porter) yes(b *book, t *talk, now time.Time, address string, life time.
 }
 
 func (p *Porter) none(t *talk, now time.Time) error {
-	if t.Stage == "" {
+	if t.Stage == "" || t.Stage == crowded {
 		return fmt.Errorf("%w to or from %s", ErrNone, t.Name)
 	}
 	return fmt.Errorf("%w from %s: %s", ErrNone, t.Name, p.describe(t, now).Text)
@@ -96,14 +102,18 @@ func (p *Porter) none(t *talk, now time.Time) error {
 func (p *Porter) All() ([]client.Invitation, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, present, all := p.Node.Now(), p.Node.Friends(), []client.Invitation{}
-	b, err := p.read(now)
+	b, err := p.read()
+	if err != nil {
+		return nil, err
+	}
+	p.save(b) // so that an end which is shown outlasts a restart. Tend tries again.
+	present, all := p.Node.Friends(), []client.Invitation{}
 	for _, t := range b.Talks {
-		if _, still := present[t.Name]; still || t.Stage != friends {
-			all = append(all, p.describe(&t, now))
+		if _, still := present[t.Name]; t.Stage != crowded && (still || t.Stage != friends) {
+			all = append(all, p.describe(&t, b.Clock))
 		}
 	}
-	return all, err
+	return all, nil
 }
 
 // words has each stage as clients see it. The texts take the name.
@@ -118,11 +128,16 @@ var words = map[stage]client.Invitation{
 	withdrawn: {State: client.InvitationWithdrawn, Text: "the invitation between this node and %s is withdrawn"},
 	recalled:  {State: client.InvitationWithdrawn, Text: "%s has withdrawn"},
 	expired:   {State: client.InvitationExpired, Text: "the invitation between this node and %s has expired"},
+	void:      {State: client.InvitationWithdrawn, Text: "the authority has taken the name %s from its keys, which ends the invitation"},
+	unplaced:  {State: client.InvitationWithdrawn, Text: "this node had no room for %s among its friends"},
+	shutOut:   {State: client.InvitationWithdrawn, Text: "%s had no room for another friend"},
 }
 
 func (p *Porter) describe(t *talk, now time.Time) client.Invitation {
 	i := words[t.Stage]
-	if t.Stage == invited && t.Owed == "" {
+	if t.Stage == invited && t.Crowded {
+		i.State, i.Text = client.InvitationUndelivered, "too many invitations wait at %s: invite it again later, or swap cards"
+	} else if t.Stage == invited && t.Owed == "" {
 		switch outcome, _ := p.Node.Sent(t.Sent); outcome.State { // a node that is closed cannot tell
 		case mail.Delivered:
 			i.State, i.Text = client.InvitationSent, "%s has the invitation, and has not answered yet"

@@ -13,18 +13,14 @@ import (
 	"harborline.example/voltmesh/internal/host/serial"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-)
-
-const (
-	// MostOpen is how many invitations may wait for the owner, and how many of the owner's may wait for others.
-	MostOpen = 64
-	// mostTalks counts those that have ended too.
-	mostTalks = 4 * MostOpen
+	"harborline.example/voltmesh/internal/node"
 )
 
 // A Node is what a porter works with.
 type Node interface {
-	Now() time.Time
+	// Running never steps, and Wall is the time of day.
+	Running() time.Duration
+	Wall() time.Time
 	// Load returns what Save was last given, or nothing. Save replaces it whole, and durably.
 	Load() ([]byte, error)
 	Save([]byte) error
@@ -36,10 +32,13 @@ type Node interface {
 	Cancel(id string) (mail.Outcome, error)
 	// Friends says of each whether its link is up.
 	Friends() map[identity.Name]bool
+	// Befriend leaves a friend the addresses that it has.
 	Befriend(identity.Card) error
 	RemoveFriend(identity.Name) error
 	// Removals counts those of each name, also while the node was stopped.
 	Removals() (map[identity.Name]int, error)
+	// Keys returns what the authority's notices say of a name.
+	Keys(identity.Name) (latest identity.Generation, revoked bool)
 }
 
 // A Porter keeps one node's invitations. It saves each step before it acts on it, so a crash only makes it repeat one.
@@ -50,61 +49,15 @@ type Porter struct {
 
 	mu      sync.Mutex
 	saved   *book                   // nil until it is read
+	origin  time.Time               // of Running, on the book's clock
 	trouble map[identity.Name]error // why a card was not added
 }
 
-// A book is what is saved.
-type book struct {
-	Talks []talk   // oldest first
-	Heard []string // the ids of the letters that last changed them, which may not be freed yet
-
-	removals map[identity.Name]int // as it was read
-}
-
-// with returns a name's talk. One that stays blank is forgotten.
-func (b *book) with(name identity.Name) *talk {
-	i := slices.IndexFunc(b.Talks, func(t talk) bool { return t.Name == name })
-	if i < 0 {
-		i, b.Talks = len(b.Talks), append(b.Talks, talk{Name: name, Removals: b.removals[name]})
-	}
-	return &b.Talks[i]
-}
-
-func (b *book) count(counts func(*talk) bool) (n int) {
-	for i := range b.Talks {
-		if counts(&b.Talks[i]) {
-			n++
-		}
-	}
-	return n
-}
-
-func (b *book) tidy(now time.Time, present map[identity.Name]bool) {
-	var kept []talk
-	surplus := b.count(func(t *talk) bool { return t.Stage != "" }) - mostTalks
-	for _, t := range b.Talks {
-		if t.Stage == "" {
-			continue
-		}
-		_, listed := present[t.Name]
-		if t.follow(now, listed, b.removals[t.Name]); t.age(now) || surplus > 0 && !t.open() && t.Owed != sayWelcome && !t.Undo {
-			surplus--
-		} else {
-			kept = append(kept, t)
-		}
-	}
-	b.Talks = kept
-}
-
-// read returns a copy of the book as it is at that time. It needs the mutex.
-func (p *Porter) read(now time.Time) (book, error) {
+// read returns a copy of the book as it is now. It needs the mutex.
+func (p *Porter) read() (book, error) {
 	if p.saved == nil {
-		data, err := p.Node.Load()
-		if err != nil {
+		if err := p.load(); err != nil {
 			return book{}, err
-		}
-		if p.saved = new(book); json.Unmarshal(data, p.saved) != nil { // the owners can say it all again
-			p.saved = new(book)
 		}
 	}
 	removals, err := p.Node.Removals()
@@ -112,40 +65,77 @@ func (p *Porter) read(now time.Time) (book, error) {
 		return book{}, err
 	}
 	b := *p.saved
-	b.removals = removals
-	b.tidy(now, p.Node.Friends())
+	b.reading, b.node, b.removals = reading{p.origin.Add(p.Node.Running()), p.Node.Wall()}, p.Node, removals
+	b.tidy()
 	return b, nil
+}
+
+func (p *Porter) load() error {
+	data, err := p.Node.Load()
+	if err != nil {
+		return err
+	}
+	var b book
+	if json.Unmarshal(data, &b) != nil { // the owners can say it all again
+		b = book{}
+	}
+	for i := range b.Talks {
+		if t := &b.Talks[i]; b.Clock.IsZero() { // 9ca07a8 noted neither
+			t.Keys, _ = p.Node.Keys(t.Name)
+			t.Told = true
+		}
+	}
+	p.saved, p.origin = &b, b.resume(p.Node.Wall()).Add(-p.Node.Running())
+	return nil
+}
+
+// save needs the mutex.
+func (p *Porter) save(b book) error {
+	if slices.Equal(b.Talks, p.saved.Talks) && !b.outdates(p.saved.reading) {
+		return nil
+	}
+	data, _ := json.Marshal(b)
+	if err := p.Node.Save(data); err != nil {
+		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
+	}
+	p.saved = &b
+	return nil
 }
 
 // edit keeps a change only if it is saved, and returns the talks as they then are.
 func (p *Porter) edit(change func(b *book, now time.Time) error) ([]talk, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := p.Node.Now()
-	b, err := p.read(now)
+	b, err := p.read()
 	if err == nil {
-		err = change(&b, now)
+		err = change(&b, b.Clock)
 	}
-	if b.tidy(now, p.Node.Friends()); err != nil || slices.Equal(b.Talks, p.saved.Talks) {
-		return b.Talks, err
+	if err == nil {
+		b.tidy()
+		err = p.save(b)
 	}
-	data, _ := json.Marshal(b)
-	if err := p.Node.Save(data); err != nil {
-		return nil, fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
+	if err != nil {
+		return nil, err
 	}
-	p.saved = &b
 	return b.Talks, nil
 }
 
+// Idle reports whether no time or link can change anything.
+func (p *Porter) Idle() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.saved != nil && len(p.saved.Talks) == 0
+}
+
 // Tend reads letters, adds friends, and sends what is owed. It is due at a start, when the tray grows or the friends change,
-// and after an owner's call. It reports whether it read any, since there may be more.
+// after an owner's call, and every few seconds unless the porter is idle. It reports whether it read any, since there may be more.
 func (p *Porter) Tend() (busy bool, _ error) {
 	letters, cursor, closed := p.Node.Letters()
 	if closed != nil {
 		_, err := p.edit(func(*book, time.Time) error { return nil }) // the friends may change meanwhile
 		return false, errors.Join(closed, err)
 	}
-	_, err := p.edit(func(b *book, now time.Time) error { b.hear(now, letters); return nil })
+	_, err := p.edit(func(b *book, _ time.Time) error { b.hear(letters); return nil })
 	if err == nil && len(letters) > 0 {
 		err = p.Node.Free(cursor)
 	}
@@ -154,29 +144,7 @@ func (p *Porter) Tend() (busy bool, _ error) {
 	}
 	var failures error
 	talks, err := p.edit(func(b *book, now time.Time) error { failures = p.addFriends(b, now); return nil })
-	for _, t := range talks {
-		if t.Owed != "" && t.Stage != agreed {
-			err = errors.Join(err, p.send(t))
-		}
-	}
-	return len(letters) > 0, errors.Join(failures, err)
-}
-
-func (b *book) hear(now time.Time, letters []mail.Message) {
-	var ids []string
-	for _, m := range letters {
-		ids = append(ids, m.ID)
-		l, ok := readLetter(m.Body)
-		if !ok || slices.Contains(b.Heard, m.ID) {
-			continue
-		}
-		t := b.with(m.From)
-		before := *t
-		if t.hear(now, l, m.Age); b.count(func(t *talk) bool { return t.Stage == received }) > MostOpen {
-			*t = before
-		}
-	}
-	b.Heard = ids
+	return len(letters) > 0, errors.Join(failures, err, p.sendOwed(talks))
 }
 
 // addFriends runs under the mutex, so that no owner is told of a withdrawal that came too late.
@@ -190,7 +158,11 @@ func (p *Porter) addFriends(b *book, now time.Time) (failures error) {
 		if t.Stage != agreed {
 			continue
 		}
-		if err := p.befriend(t); err != nil {
+		all := p.Node.Friends()
+		if _, listed := all[t.Name]; !listed && len(all) >= node.MaxFriends && t.Said != sayInvite { // it has this node's card, and must not keep it
+			t.end(unplaced, now)
+			t.owe(sayNo)
+		} else if err := p.befriend(t); err != nil {
 			p.trouble[t.Name], failures = err, errors.Join(failures, err)
 		} else {
 			t.enter(friends, now, Life)
@@ -229,24 +201,63 @@ func withoutRadios(address string) string {
 	return strings.Join(slices.DeleteFunc(strings.Fields(address), serial.IsAddress), " ")
 }
 
-// send first cancels the letter before, so that at most one waits for each name.
-func (p *Porter) send(t talk) (err error) {
-	var before mail.Outcome
-	if t.Sent != "" {
-		before, _ = p.Node.Cancel(t.Sent) // one that arrives all the same does no harm
-	}
-	var sent mail.Accepted
-	if unheardOf := t.Theirs == "" && (before.NeverLeft || before.Reason == mail.Expired); t.Owed != sayNo || !unheardOf {
-		if sent, err = p.Node.Send(t.offer(p.Self)); err != nil {
-			return err
+// sendOwed saves once for all of the letters.
+func (p *Porter) sendOwed(talks []talk) (failures error) {
+	var done []talk
+	for _, t := range talks {
+		if t.Owed == "" || t.Stage == agreed || p.stillRefusing(&t) {
+			continue
+		}
+		if err := p.send(&t); err != nil {
+			failures = errors.Join(failures, err)
+		} else {
+			done = append(done, t)
 		}
 	}
-	_, err = p.edit(func(b *book, _ time.Time) error {
-		current := b.with(t.Name)
-		if current.Sent = sent.ID; current.Key == t.Key {
-			current.Owed = ""
+	if done == nil {
+		return failures
+	}
+	_, err := p.edit(func(b *book, _ time.Time) error {
+		for _, t := range done {
+			current := b.with(t.Name)
+			if current.Sent, current.Said, current.Told = t.Sent, t.Said, t.Told; current.Key != t.Key {
+				continue
+			}
+			if current.Owed = ""; t.Owed != "" {
+				current.owe(t.Owed)
+			}
 		}
 		return nil
 	})
+	return errors.Join(failures, err)
+}
+
+// stillRefusing has a refusal wait for the one before, or whoever keeps asking would pile up failed letters here.
+func (p *Porter) stillRefusing(t *talk) bool {
+	if t.Owed != t.Said || t.Owed != sayNo && t.Owed != sayFull {
+		return false
+	}
+	before, _ := p.Node.Sent(t.Sent)
+	return before.State == mail.Pending
+}
+
+// send first cancels the letter before, so that at most one waits for each name. A letter that stays owed needs a new key.
+func (p *Porter) send(t *talk) (err error) {
+	if t.Sent != "" {
+		before, err := p.Node.Cancel(t.Sent) // one that arrives all the same is overruled by this one
+		if err != nil && !errors.Is(err, mail.ErrNoSuchID) {
+			return err
+		}
+		t.Told = t.Told || !before.NeverLeft && before.Reason != mail.Expired
+	}
+	var sent mail.Accepted
+	if t.Owed != sayNo || t.Theirs != "" || t.Told {
+		sent, err = p.Node.Send(t.offer(p.Self))
+	}
+	if errors.Is(err, mail.ErrKeyReused) { // it has changed since a try whose id a crash took
+		t.Told = true
+		return nil
+	}
+	t.Sent, t.Said, t.Owed = sent.ID, t.Owed, ""
 	return err
 }

@@ -31,6 +31,11 @@ func member(name identity.Name) identity.Membership {
 type home struct {
 	*Porter
 	now     time.Time
+	skew    time.Duration // of its time of day
+	others  int           // friends, beyond the first
+	linked  bool
+	keys    identity.Generation // of every other name
+	revoked bool
 	fuse    int // the steps until it is killed, or negative
 	file    []byte
 	saves   int
@@ -42,7 +47,7 @@ type home struct {
 }
 
 func newHome(name identity.Name) *home {
-	h := &home{Porter: &Porter{Self: member(name)}, now: time.Unix(1e9, 0), sent: map[string]mail.Outcome{}, removed: map[identity.Name]int{}}
+	h := &home{Porter: &Porter{Self: member(name)}, now: time.Unix(2e9, 0), sent: map[string]mail.Outcome{}, removed: map[identity.Name]int{}}
 	h.restart()
 	return h
 }
@@ -60,7 +65,10 @@ func (h *home) do(effect func()) error {
 	return nil
 }
 
-func (h *home) Now() time.Time                       { return h.now }
+func (h *home) Keys(identity.Name) (identity.Generation, bool) { return h.keys, h.revoked }
+
+func (h *home) Running() time.Duration               { return h.now.Sub(time.Unix(0, 0)) }
+func (h *home) Wall() time.Time                      { return h.now.Add(h.skew) }
 func (h *home) Load() ([]byte, error)                { return h.file, nil }
 func (h *home) Save(data []byte) error               { return h.do(func() { h.file, h.saves = data, h.saves+1 }) }
 func (h *home) Sent(id string) (mail.Outcome, error) { return h.sent[id], nil }
@@ -102,7 +110,10 @@ func (h *home) Cancel(id string) (mail.Outcome, error) {
 func (h *home) Friends() map[identity.Name]bool {
 	all := map[identity.Name]bool{"first": true}
 	for _, card := range h.added {
-		all[card.Membership.Certificate.Name] = false
+		all[card.Membership.Certificate.Name] = h.linked
+	}
+	for i := range h.others {
+		all[identity.Name(fmt.Sprint("other-", i))] = false
 	}
 	return all
 }
@@ -190,7 +201,10 @@ func TestFriendsNeedBothWordsAndGetThereThroughAnyKills(t *testing.T) {
 }
 
 func TestALateAcceptanceMakesNoFriendOnEitherSide(t *testing.T) {
-	for _, end := range []func(*home){func(a *home) { a.End("b") }, func(a *home) { a.now = a.now.Add(time.Hour) }} {
+	for want, end := range map[client.InvitationState]func(*home){
+		client.InvitationWithdrawn: func(a *home) { a.End("b") },
+		client.InvitationExpired:   func(a *home) { a.now = a.now.Add(time.Hour) },
+	} {
 		a, b := newHome("a"), newHome("b")
 		a.Invite("b", "", time.Hour)
 		settle(a, b)
@@ -199,7 +213,7 @@ func TestALateAcceptanceMakesNoFriendOnEitherSide(t *testing.T) {
 		}
 		end(a)
 		b.Accept("a", "192.0.2.2:7117")
-		if settle(a, b); len(a.added)+len(b.added) > 0 || b.state() != client.InvitationWithdrawn {
+		if settle(a, b); len(a.added)+len(b.added) > 0 || b.state() != want {
 			t.Errorf("they have\n%s\n%s", a.file, b.file)
 		}
 		if b.now = b.now.Add(Life); b.state() != "" {
@@ -276,7 +290,7 @@ func TestARemovalThatIsOnlyCountedOrOnlySeenTakesBackTheYes(t *testing.T) {
 	}
 }
 
-func TestAFloodTakesBoundedRoomGetsNoAnswerAndShutsOutNoFriend(t *testing.T) {
+func TestAFloodTakesBoundedRoomGetsFewAnswersAndShutsOutNoFriend(t *testing.T) {
 	a, b := newHome("a"), newHome("b")
 	for i := range 6000 {
 		say := [...]string{sayInvite, sayNo}[i%2*min(1, 3000/(i+1))]
@@ -286,9 +300,10 @@ func TestAFloodTakesBoundedRoomGetsNoAnswerAndShutsOutNoFriend(t *testing.T) {
 		}
 	}
 	all, _ := a.All()
-	if open := a.saved.count((*talk).open); len(all) != mostTalks || open != MostOpen || len(a.waiting)+len(a.tray) > 0 || a.saves > 16 || all[len(all)-1].LeftS > Life.Seconds() {
+	if open := a.saved.count((*talk).open); len(all) != mostTalks || open != MostOpen || len(a.waiting) > mostCrowded || len(a.tray) > 0 || a.saves > 24 || all[len(all)-1].LeftS > Life.Seconds() {
 		t.Errorf("it keeps %d, of which %d are open, has %d to send, and saved %d times", len(all), open, len(a.waiting), a.saves)
 	}
+	a.waiting = nil // those are not for b
 	b.Invite("a", "192.0.2.2:7117", Life)
 	settle(b, a)
 	a.Invite("b", "", Life)

@@ -20,6 +20,8 @@ const (
 	Life = mail.MaxDeadline
 	// swapLife lets the acceptance and the welcome each take as long as mail may.
 	swapLife = 2 * mail.MaxDeadline
+	// deadLink is the longest that a link seems up once its other end has removed this node.
+	deadLink = time.Minute
 
 	maxLetter = 2 << 10
 	maxWord   = 32
@@ -31,6 +33,7 @@ const (
 	sayAccept  = "accept"
 	sayWelcome = "welcome"
 	sayNo      = "no"
+	sayFull    = "full" // an invitation found no room
 )
 
 // A letter is the body of a porter's message. A word is a random name for one yes of one owner, so no late letter counts for another.
@@ -42,11 +45,14 @@ type letter struct {
 	ForS     uint32 `json:"for_s,omitempty"`
 	MustDial bool   `json:"must_dial,omitempty"` // the inviter has no address
 	Listed   bool   `json:"listed,omitempty"`    // the sender of a no has the receiver as a friend all the same
+	Try      string `json:"try,omitempty"`       // tells an invitation from its repeats
+	Over     string `json:"over,omitempty"`      // the receiver's try that had expired when the sender invited it
+	Why      stage  `json:"why,omitempty"`       // expired or unplaced, for a no that is not the owner's
 }
 
 func readLetter(body []byte) (l letter, ok bool) {
-	ok = len(body) <= maxLetter && json.Unmarshal(body, &l) == nil && len(l.Mine) <= maxWord
-	return l, ok && (l.Mine != "" || l.Say == sayNo)
+	ok = len(body) <= maxLetter && json.Unmarshal(body, &l) == nil && max(len(l.Mine), len(l.Try)) <= maxWord
+	return l, ok && (l.Mine != "" || l.Say == sayNo || l.Say == sayFull)
 }
 
 type stage string
@@ -63,6 +69,10 @@ const (
 	withdrawn stage = "withdrawn" // by this owner
 	recalled  stage = "recalled"  // by the other
 	expired   stage = "expired"
+	void      stage = "void"     // the name has lost its keys
+	unplaced  stage = "unplaced" // this node's friend list had no room
+	shutOut   stage = "shut out" // the other's had none
+	crowded   stage = "crowded"  // its invitation found no room, and the owner does not see it
 )
 
 // A talk is all that is kept about one name.
@@ -76,14 +86,21 @@ type talk struct {
 	TheyMustDial bool
 	Card         string // theirs
 
-	Removals int  // of the name, so far
-	Listed   bool // the name has been on the friend list while this owner's word stood
-	Adds     bool // it was not there when its card came
-	Undo     bool // so it must come off again, since the other's word is gone
+	Try     string // of their latest invitation
+	Crowded bool   // this node's latest found no room
+
+	Keys     identity.Generation // the first that had not lost the name, so far
+	Apart    bool                // there has been no link at some time while the talk was open
+	Removals int                 // of the name, so far
+	Listed   bool                // the name has been on the friend list while this owner's word stood
+	Adds     bool                // it was not there when its card came
+	Undo     bool                // so it must come off again, since the other's word is gone
 
 	Owed string // what is still to be said to them
 	Key  string // of that letter, so that a crash does not double it
 	Sent string // the id of the letter before it
+	Said string // by that one
+	Told bool   // a still earlier one may have arrived
 }
 
 func (t *talk) willing() bool { return t.Stage == invited || t.Stage == accepted || t.Stage == agreed }
@@ -104,7 +121,7 @@ func (t *talk) owe(say string) { t.Owed, t.Key = say, rand.Text() }
 
 // yes is the owner's word.
 func (t *talk) yes(now time.Time, address string, life time.Duration) {
-	if t.Address = address; !t.willing() {
+	if t.Address, t.Crowded = address, false; !t.willing() {
 		t.Mine, t.Listed, t.Adds, t.Undo = rand.Text(), false, false, false
 	}
 	switch t.Stage {
@@ -113,7 +130,9 @@ func (t *talk) yes(now time.Time, address string, life time.Duration) {
 		t.enter(accepted, now, swapLife)
 		t.owe(sayAccept)
 	default:
-		t.Theirs = ""
+		if t.Theirs = ""; t.Stage != expired && t.Stage != invited { // else the invitation says that theirs is over, which their clock may have missed
+			t.Try = ""
+		}
 		t.enter(invited, now, life)
 		t.owe(sayInvite)
 	}
@@ -129,23 +148,50 @@ func (t *talk) no(now time.Time) {
 	t.owe(sayNo)
 }
 
-// follow takes whether the name is on the friend list, and how often it has been removed. To remove a friend is to take back
-// every yes to it. A removal by an editor is not counted.
-func (t *talk) follow(now time.Time, listed bool, removals int) {
-	if t.willing() {
-		if t.Listed && !listed || t.Removals != removals {
-			t.no(now)
-		}
-		t.Listed = listed
-	}
-	t.Removals = removals
+// facts are what the node knows about a name.
+type facts struct {
+	listed, linked bool // as a friend
+	removals       int  // those by an editor are not counted
+	keys           identity.Generation
+	sent           mail.State // of the latest letter, if that matters and is known
 }
 
-// hear takes a letter of that age. It answers only a name about which the owner has spoken.
-func (t *talk) hear(now time.Time, l letter, age time.Duration) {
-	toMine := l.Yours != "" && l.Yours == t.Mine
+// follow ends a talk that the facts have overtaken. To remove a friend is to take back every yes to it.
+func (t *talk) follow(now time.Time, f facts) {
+	removed := t.Listed && !f.listed || t.Removals != f.removals
+	switch {
+	case t.willing() && removed:
+		t.no(now)
+	case t.Stage == friends && removed && (t.Owed != "" || t.Sent != ""): // the welcome may still be on its way
+		t.owe(sayNo)
+	case t.open() && t.Keys < f.keys:
+		spoke := t.willing()
+		if t.end(void, now); spoke {
+			t.owe(sayNo)
+		}
+	case t.open() && t.Stage != agreed && f.linked && (t.Apart || now.Sub(t.Since) > deadLink): // they have swapped cards
+		t.end(friends, now)
+		t.Sent = ""
+	case t.Stage == friends && t.Owed == "" && (f.linked || f.sent == mail.Delivered):
+		t.Sent, t.Adds = "", t.Adds && !f.linked
+	}
+	if t.willing() || t.Stage == friends {
+		t.Listed = f.listed
+	}
+	t.Listed = t.Listed && f.listed
+	t.Removals, t.Keys, t.Apart = f.removals, max(t.Keys, f.keys), t.open() && (t.Apart || !f.linked)
+}
+
+// hear takes the letter of a message. It answers only a name about which the owner has spoken.
+func (t *talk) hear(now time.Time, l letter, m mail.Message) {
+	toMine, age := l.Yours != "" && l.Yours == t.Mine, m.Age
 	switch l.Say {
+	case sayFull:
+		t.Crowded = t.Crowded || toMine && t.Stage == invited && l.Try == t.Key
 	case sayInvite:
+		if t.Stage == invited && t.Key == l.Over {
+			t.end(expired, now)
+		}
 		t.hearInvitation(now, l, min(time.Duration(l.ForS)*time.Second, Life)-age)
 	case sayAccept, sayWelcome:
 		if toMine && t.willing() {
@@ -154,21 +200,25 @@ func (t *talk) hear(now time.Time, l letter, age time.Duration) {
 			if l.Say == sayAccept {
 				t.owe(sayWelcome)
 			}
-		} else if toMine && t.Stage != friends {
+		} else if toMine && !(t.Stage == friends && t.Listed) {
 			t.Theirs = l.Mine
 			t.owe(sayNo)
 		} else if !toMine && l.Say == sayAccept { // it answers a word that is gone, but is still its owner's yes
 			t.hearInvitation(now, l, Life-age)
 		}
 	case sayNo:
-		if toMine && t.Stage == invited {
+		toTheirs := l.Mine != "" && l.Mine == t.Theirs || t.Stage == received && !m.Recovered // the no to that word may have been cancelled for this one
+		if toMine && t.Stage == invited && l.Why == "" {
 			t.end(refused, now)
-		} else if undo := t.Adds && !l.Listed; (t.open() || t.Stage == friends && undo) && (toMine || l.Mine != "" && l.Mine == t.Theirs) {
-			t.end(recalled, now)
+		} else if undo := t.Adds && !l.Listed; (t.open() || t.Stage == friends && undo) && (toMine || toTheirs) {
+			t.end(cmp.Or(forTheOther[l.Why], recalled), now)
 			t.Undo = undo
 		}
 	}
 }
+
+// forTheOther has the ends that no owner has chosen.
+var forTheOther = map[stage]stage{expired: expired, unplaced: shutOut}
 
 func (t *talk) hearInvitation(now time.Time, l letter, left time.Duration) {
 	if left <= 0 || t.Stage == friends && l.Mine == t.Theirs {
@@ -182,7 +232,7 @@ func (t *talk) hearInvitation(now time.Time, l letter, left time.Duration) {
 		t.For = swapLife
 		t.owe(sayAccept)
 	default:
-		*t = talk{Name: t.Name, Theirs: l.Mine, TheyMustDial: l.MustDial, Sent: t.Sent}
+		*t = talk{Name: t.Name, Theirs: l.Mine, TheyMustDial: l.MustDial, Try: l.Try, Keys: t.Keys, Removals: t.Removals, Sent: t.Sent, Said: t.Said, Told: t.Told}
 		t.enter(received, now, left)
 	}
 }
@@ -204,14 +254,19 @@ func (t *talk) offer(self identity.Membership) mail.Offer {
 	switch t.Owed {
 	case sayInvite:
 		l.ForS, l.MustDial = uint32(t.For/time.Second), t.Address == ""
+		l.Try, l.Over = t.Key, t.Try
+	case sayFull:
+		l.Try = t.Try
 	case sayAccept, sayWelcome:
 		l.Card = identity.Card{Membership: self, Address: t.Address}.String()
 	case sayNo:
-		l.Listed = t.Listed
+		if l.Listed = t.Listed; forTheOther[t.Stage] != "" {
+			l.Why = t.Stage
+		}
 	}
 	body, _ := json.Marshal(l)
 	return mail.Offer{
-		To: t.Name, Fields: mail.Fields{Person: mail.Porter, FromPerson: mail.Porter}, Author: mail.PorterTray,
+		To: t.Name, Fields: mail.Fields{Person: mail.Porter, FromPerson: mail.Porter}, Author: mail.PorterTray, Couriers: mail.WithCouriers,
 		Body: body, IdempotencyKey: t.Key, Deadline: cmp.Or(time.Duration(l.ForS)*time.Second, mail.MaxDeadline),
 	}
 }

@@ -143,7 +143,23 @@ type Rates struct{ Nominal, Cap *int }
 
 // AddFriend adds the card's owner to the friend list and returns the entry. If the friend is there already, it takes
 // the card's address and the rates, each only if it is given.
-func AddFriend(dir string, card identity.Card, rates Rates) (friend Friend, err error) {
+func AddFriend(dir string, card identity.Card, rates Rates) (Friend, error) {
+	return addFriend(dir, card, rates, func(old, given string) string { return cmp.Or(given, old) })
+}
+
+// AddInvitedFriend is for a card that the owner has not seen. A friend keeps its addresses, and gains those that fit.
+func AddInvitedFriend(dir string, card identity.Card) (Friend, error) {
+	return addFriend(dir, card, Rates{}, func(all, given string) string {
+		for address := range strings.FieldsSeq(given) {
+			if more, err := ParseFriendAddress(all + " " + address); err == nil {
+				all = more
+			}
+		}
+		return all
+	})
+}
+
+func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, given string) string) (friend Friend, err error) {
 	friend = Friend{Certificate: card.Membership.Certificate, Notice: card.Membership.Notice}
 	if friend.Address, err = ParseFriendAddress(card.Address); err != nil {
 		return friend, err
@@ -163,7 +179,7 @@ func AddFriend(dir string, card identity.Card, rates Rates) (friend Friend, err 
 		}
 		text := s.text
 		if old := s.friend(friend.Certificate.Name); old != nil {
-			friend.Address, friend.KbitPerS, friend.CapKbitPerS = cmp.Or(friend.Address, old.address), old.kbitPerS, old.capKbitPerS
+			friend.Address, friend.KbitPerS, friend.CapKbitPerS = addresses(old.address, friend.Address), old.kbitPerS, old.capKbitPerS
 			text = s.without(old)
 		} else if len(s.friends) == node.MaxFriends {
 			return fmt.Errorf("a node can have at most %d friends: remove one first", node.MaxFriends)

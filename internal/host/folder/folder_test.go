@@ -272,3 +272,11 @@ func FuzzSettings(f *testing.F) {
 		}
 	})
 }
+
+func TestAnInvitationTakesNoAddressFromAFriend(t *testing.T) {
+	dir, _, _ := sample(t)
+	must(AddFriend(dir, identity.Card{Membership: member("d"), Address: "kiss:/dev/ttyS0"}, Rates{}))
+	if got := must(AddInvitedFriend(dir, identity.Card{Membership: member("d"), Address: "192.0.2.1:1"})).Address; got != "kiss:/dev/ttyS0 192.0.2.1:1" {
+		t.Errorf("it has %q", got)
+	}
+}

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,28 +15,24 @@ import (
 const (
 	authorLetters = 256
 	authorBytes   = 1 << 20
-	overdueBytes  = 256 // stands for the memory of a letter that has no body any more
 	authorBurst   = urgentBurst / 8
 	authorGap     = urgentGap * 8
 )
 
-// admitAuthor is admit, with the limits on one person.
+// admitAuthor is admit, with the limits on one person. Failed letters count only against the node, which can abandon them.
+// The porter keeps its own limits.
 func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
 	if offer.To == o.name && offer.Person != "" && !o.Inbox.RoomFor(now, offer.Fields) {
 		return &mail.Busy{Cause: "the inbox of " + offer.Person + " is full", RetryAfter: retryWhenFull}
 	}
-	if offer.Author == 0 {
+	if offer.Author == 0 || offer.Author == mail.PorterTray {
 		return o.admit(now, offer)
 	}
-	w, letters, bytes := o.writer(offer.Author), 0, offer.Size()
+	w, bytes := o.writer(offer.Author), offer.Size()
 	for _, m := range w.letters {
-		if m.pending() {
-			letters, bytes = letters+1, bytes+m.size
-		} else {
-			bytes += overdueBytes
-		}
+		bytes += m.size
 	}
-	if letters >= authorLetters || bytes > authorBytes {
+	if len(w.letters) >= authorLetters || bytes > authorBytes {
 		return &mail.Busy{Cause: "too much of this person's mail is waiting", RetryAfter: retryWhenFull}
 	}
 	allowance := w.urgent
@@ -55,15 +52,17 @@ func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
 
 // A writer is one person's part of the outbox.
 type writer struct {
-	letters []*message // some may have been settled since
+	letters []*message        // that were pending when it was last asked for
+	failed  map[*message]bool // some may have been settled since
+	swept   int               // how many of those there were when none was
 	urgent  relay.Bucket
 }
 
-// writer lists just the letters that are not settled. It is made when first asked for, as any keyed letter seems to have an author.
+// writer lists just the letters that are pending. It is made when first asked for, as any keyed letter seems to have an author.
 func (o *Outbox) writer(author mail.Tray) *writer {
 	w := o.writers[author]
 	if w == nil {
-		if w = new(writer); o.writers == nil {
+		if w = (&writer{failed: map[*message]bool{}}); o.writers == nil {
 			o.writers = map[mail.Tray]*writer{}
 		}
 		for _, m := range o.unsettled {
@@ -73,8 +72,21 @@ func (o *Outbox) writer(author mail.Tray) *writer {
 		}
 		o.writers[author] = w
 	}
-	w.letters = slices.DeleteFunc(w.letters, func(m *message) bool { return m.unsettled == nil })
+	w.letters = slices.DeleteFunc(w.letters, func(m *message) bool {
+		if m.unsettled != nil && !m.pending() {
+			w.failed[m] = true
+		}
+		return m.unsettled == nil || !m.pending()
+	})
+	if len(w.failed) > w.swept+w.swept/8 {
+		w.sweep()
+	}
 	return w
+}
+
+func (w *writer) sweep() {
+	maps.DeleteFunc(w.failed, func(m *message, _ bool) bool { return m.unsettled == nil || m.pending() })
+	w.swept = len(w.failed)
 }
 
 // add does nothing for nil. A repeat may bring a letter a second time.
@@ -86,13 +98,12 @@ func (w *writer) add(m *message) {
 
 // DescribeTray fills in the outbox's part of a person's status.
 func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayStatus) {
-	for _, m := range o.writer(author).letters {
-		if m.pending() {
-			s.Pending, s.Oldest = s.Pending+1, max(s.Oldest, o.log.Clock(now)-m.accepted)
-		} else {
-			s.Unconfirmed++
-		}
+	w := o.writer(author)
+	for _, m := range w.letters {
+		s.Pending, s.Oldest = s.Pending+1, max(s.Oldest, o.log.Clock(now)-m.accepted)
 	}
+	w.sweep()
+	s.Unconfirmed += len(w.failed)
 }
 
 // cancelShutOut cancels the letters for a person whose tray has long been full, since all later mail waits behind them.

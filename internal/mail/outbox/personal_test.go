@@ -66,3 +66,21 @@ func TestAPersonsShareCountsJustHerWaitingLettersAlsoAfterARestart(t *testing.T)
 	fill(7, 1)
 	fill(8, 0)
 }
+
+func TestAPersonsFailedLettersTakeNoneOfHerShare(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	const letters = 5000
+	for i := range letters {
+		if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "far", Author: 7, IdempotencyKey: fmt.Sprint(i), Deadline: time.Second}); err != nil {
+			t.Fatalf("letter %d: %v", i, err)
+		}
+		if i%100 == 99 {
+			s.Wait(3 * time.Second)
+		}
+	}
+	var status mail.TrayStatus
+	if s.o.DescribeTray(s.Now, 7, &status); status.Unconfirmed != letters {
+		t.Errorf("her status is %+v", status)
+	}
+}

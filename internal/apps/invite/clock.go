@@ -1,0 +1,37 @@
+package invite
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const (
+	// leastStep of the time of day is saved, so that the next boot does not take it for time spent switched off.
+	leastStep = 2 * time.Second
+	// longestUnsaved is the most that a restart with no date adds to an open invitation's life.
+	longestUnsaved = 10 * time.Minute
+)
+
+// A reading is one moment by the book's clock, which never steps, and by the time of day. The book of 9ca07a8 has none.
+type reading struct{ Clock, Wall time.Time }
+
+// resume returns the book's time at a start. As for mail, time spent switched off counts only if the date can be believed.
+func (r reading) resume(wall time.Time) time.Time {
+	switch {
+	case r.Clock.IsZero():
+		return wall
+	case wire.Plausible(r.Wall) && wire.Plausible(wall):
+		return r.Clock.Add(min(max(0, wall.Sub(r.Wall)), swapLife+Life))
+	}
+	return r.Clock
+}
+
+// outdates reports whether a restart would go far wrong by the reading that is saved.
+func (b *book) outdates(saved reading) bool {
+	passed := b.Clock.Sub(saved.Clock)
+	stepped := (b.Wall.Sub(saved.Wall) - passed).Abs() >= leastStep
+	return b.count(func(t *talk) bool {
+		return stepped || passed > max(leastStep, t.For/32) || t.open() && passed > longestUnsaved
+	}) > 0
+}

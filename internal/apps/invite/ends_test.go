@@ -1,0 +1,200 @@
+package invite
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+const (
+	somewhere = "192.0.2.1:7117"
+	month     = 30 * 24 * time.Hour
+)
+
+// asked returns a home, and one that has its invitation.
+func asked(life time.Duration) (a, b *home) {
+	a, b = newHome("a"), newHome("b")
+	a.Invite("b", somewhere, life)
+	settle(a, b)
+	return a, b
+}
+
+func (h *home) expect(t *testing.T, want client.InvitationState, friends int) {
+	t.Helper()
+	if got := h.state(); got != want || len(h.added) != friends {
+		t.Errorf("%s says %q with %d friends, want %q with %d: %s", h.name(), got, len(h.added), want, friends, h.file)
+	}
+}
+
+// run lets time pass while the homes are on.
+func run(d time.Duration, homes ...*home) {
+	for _, h := range homes {
+		h.now = h.now.Add(d)
+		h.Tend()
+	}
+}
+
+func TestNoStepOfTheClockEndsOrRenewsAnInvitation(t *testing.T) {
+	for _, step := range []time.Duration{-600 * month, -month, month} {
+		for _, restart := range []func(*home){func(*home) {}, (*home).restart} {
+			a, b := asked(time.Hour)
+			for _, h := range []*home{a, b} {
+				h.skew = step
+				run(59*time.Minute, h)
+				restart(h)
+			}
+			a.expect(t, client.InvitationSent, 0)
+			b.expect(t, client.InvitationReceived, 0)
+			run(time.Minute, a)
+			a.skew -= month
+			restart(a)
+			b.Accept("a", "")
+			settle(a, b)
+			a.expect(t, client.InvitationExpired, 0)
+			b.expect(t, client.InvitationExpired, 0)
+		}
+	}
+}
+
+func TestAnInvitationThatExpiredInABlackoutMakesNoFriend(t *testing.T) {
+	for _, skew := range []time.Duration{0, -month} {
+		a, b := asked(time.Hour)
+		a.now, a.skew = a.now.Add(time.Hour), skew
+		a.restart()
+		run(time.Hour, b)
+		b.Invite("a", somewhere, Life)
+		settle(b, a)
+		a.expect(t, client.InvitationReceived, 0)
+	}
+}
+
+func TestAFriendThatIsRemovedBeforeItsWelcomeKeepsNoCard(t *testing.T) {
+	a, b := asked(Life)
+	b.Accept("a", "")
+	b.Tend()
+	b.deliver(a)
+	a.Tend()
+	a.RemoveFriend("b")
+	settle(a, b)
+	b.expect(t, client.InvitationWithdrawn, 0)
+}
+
+func TestALaterRemovalLeavesTheOthersListAlone(t *testing.T) {
+	a, b := asked(Life)
+	b.Accept("a", "")
+	settle(a, b)
+	a.RemoveFriend("b")
+	settle(a, b)
+	b.expect(t, client.InvitationFriends, 1)
+}
+
+func TestSwappingCardsEndsAnInvitation(t *testing.T) {
+	a, b := asked(Life)
+	for h, other := range map[*home]*home{a: b, b: a} {
+		h.Befriend(identity.Card{Membership: other.Self})
+		h.linked = true
+		h.expect(t, client.InvitationFriends, 1)
+	}
+}
+
+func TestAnInvitationEndsWithItsKeys(t *testing.T) {
+	for _, notice := range []func(*home){func(h *home) { h.revoked = true }, func(h *home) { h.keys = 1 }} {
+		a, b := asked(Life)
+		notice(b)
+		a.Invite("b", somewhere, Life) // this one was in the tray
+		settle(a, b)
+		if _, err := b.Accept("a", ""); !errors.Is(err, ErrNone) {
+			t.Errorf("accepting gives %v", err)
+		}
+		b.expect(t, client.InvitationWithdrawn, 0)
+	}
+}
+
+func TestAWithdrawalCountsHoweverOftenTheInvitationWasRepeated(t *testing.T) {
+	for rounds := 1; rounds <= 3; rounds++ {
+		a, b := asked(Life)
+		a.waiting = []mail.Offer{{}} // so that none of those behind it leaves
+		for range rounds {
+			a.Invite("b", somewhere, Life)
+			a.Tend()
+			a.End("b")
+			a.Tend()
+		}
+		settle(a, b)
+		b.expect(t, client.InvitationWithdrawn, 0)
+	}
+}
+
+func TestAPestThatTakesNoMailIsWrittenToOnce(t *testing.T) {
+	pest, b := asked(Life)
+	b.End("a")
+	for range 10 {
+		pest.Invite("b", somewhere, Life)
+		pest.Tend()
+		pest.deliver(b)
+		b.Tend()
+		pest.End("b")
+	}
+	if len(b.sent) != 1 {
+		t.Errorf("it wrote %d letters", len(b.sent))
+	}
+	pest.Invite("b", somewhere, Life)
+	settle(pest, b)
+	pest.expect(t, client.InvitationDeclined, 0)
+}
+
+func TestAnInvitationThatFindsNoRoomIsUndelivered(t *testing.T) {
+	b := newHome("b")
+	var last *home
+	for i := range MostOpen + mostCrowded + 1 {
+		last = newHome(identity.Name(fmt.Sprint("x", i)))
+		last.Invite("b", somewhere, Life)
+		last.Tend()
+		last.deliver(b)
+		b.Tend()
+		b.deliver(last)
+	}
+	last.Tend()
+	last.expect(t, client.InvitationUndelivered, 0)
+	b.End("x0")
+	last.Invite("b", somewhere, Life)
+	settle(last, b)
+	last.expect(t, client.InvitationSent, 0)
+}
+
+func TestAnAcceptanceHasAPlaceOnTheListOrIsTakenBack(t *testing.T) {
+	a, b := asked(Life)
+	b.others = node.MaxFriends - 2
+	b.Accept("a", "")
+	if _, err := b.Invite("c", somewhere, Life); !errors.Is(err, ErrRefused) {
+		t.Errorf("the last place is given twice: %v", err)
+	}
+	b.others++ // by a card
+	settle(b, a)
+	a.expect(t, client.InvitationWithdrawn, 0)
+	b.expect(t, client.InvitationWithdrawn, 0)
+}
+
+func TestEachLetterAsksForCouriers(t *testing.T) {
+	for _, say := range []string{sayInvite, sayAccept, sayWelcome, sayNo} {
+		if (&talk{Owed: say}).offer(member("a")).Couriers != mail.WithCouriers {
+			t.Errorf("%q does not", say)
+		}
+	}
+}
+
+func TestTheBookOf9ca07a8KeepsItsInvitations(t *testing.T) {
+	b := newHome("b")
+	b.keys = 1
+	b.file = fmt.Appendf(nil, `{"Talks":[{"Name":"a","Stage":"received","Since":%q,"For":%d,"Theirs":"w"}]}`, b.now.Add(-time.Hour).Format(time.RFC3339), 2*time.Hour)
+	b.expect(t, client.InvitationReceived, 0)
+	b.restart()
+	run(time.Hour, b)
+	b.expect(t, client.InvitationExpired, 0)
+}
