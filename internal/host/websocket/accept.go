@@ -1,12 +1,16 @@
 package websocket
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
 	"io"
 	"log"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	ws "github.com/coder/websocket"
@@ -14,9 +18,9 @@ import (
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
-// A link answers no stranger. So a connection is a friend's for as long as packets are sent to it, and others are few and short.
+// A connection is a friend's from the first sealed packet that is sent to it, for as long as any are. Others are few and short.
 const (
-	// With one more than mostStrangers the oldest is closed, so that those who only sit there keep no friend out.
+	// With one more than mostStrangers the greediest is closed, so that it keeps no friend out.
 	mostStrangers   = link.MaxLinks
 	strangerLife    = 5 * time.Second
 	strangerPackets = 64 // a friend that has not heard of this node's restart sends some that are not answered
@@ -25,10 +29,10 @@ const (
 
 // An incoming is a connection that was accepted, and the endpoint of whoever made it.
 type incoming struct {
-	conn     net.Conn
-	queue    chan []byte
-	life     *time.Timer
-	answered bool // this needs the bind's mutex
+	conn  net.Conn
+	queue chan []byte
+	life  *time.Timer
+	place // this needs the bind's mutex
 }
 
 func (in *incoming) String() string         { return "websocket:" + in.conn.RemoteAddr().String() }
@@ -44,15 +48,28 @@ func (b *Bind) Serve(listener net.Listener) error {
 }
 
 func (b *Bind) admit(ctx context.Context, conn net.Conn) context.Context {
-	in := &incoming{conn: conn, queue: make(chan []byte, mostQueued), life: time.AfterFunc(strangerLife, func() { conn.Close() })}
+	in := &incoming{conn: conn, queue: make(chan []byte, mostQueued)}
+	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	copy(in.networks[:], networksOf(from.Addr()))
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.strangers) == mostStrangers {
-		b.strangers[0].life.Reset(0)
-		b.strangers = slices.Delete(b.strangers, 0, 1)
+	in.life = time.AfterFunc(strangerLife, func() {
+		conn.Close()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.unlist(in)
+	})
+	if b.strangers = append(b.strangers, in); len(b.strangers) > mostStrangers {
+		out := greediest(b.strangers)
+		out.life.Reset(0)
+		b.unlist(out)
 	}
-	b.strangers = append(b.strangers, in)
 	return context.WithValue(ctx, incomingKey{}, in)
+}
+
+// unlist needs the mutex.
+func (b *Bind) unlist(in *incoming) {
+	b.strangers = slices.DeleteFunc(b.strangers, func(other *incoming) bool { return other == in })
 }
 
 func (b *Bind) accept(w http.ResponseWriter, r *http.Request) {
@@ -61,23 +78,39 @@ func (b *Bind) accept(w http.ResponseWriter, r *http.Request) {
 		return // it has answered
 	}
 	in, packets := r.Context().Value(incomingKey{}).(*incoming), 0
-	b.carry(conn, in, in.queue, func() bool {
+	hops := strings.Join(r.Header.Values("X-Forwarded-For"), ",")
+	client, _ := netip.ParseAddr(strings.TrimSpace(hops[strings.LastIndex(hops, ",")+1:]))
+	b.mu.Lock()
+	in.step = upgraded
+	copy(in.networks[len(in.networks)/2:], networksOf(client))
+	b.mu.Unlock()
+	early, _ := base64.StdEncoding.DecodeString(r.Header.Get(dialHeader))
+	if len(early) > 0 && len(early) <= link.MaxPacket {
+		b.receive(in, bytes.Clone(early))
+	}
+	b.carry(conn, in.queue, func(packet []byte) bool {
 		b.mu.Lock()
-		defer b.mu.Unlock()
-		if !in.answered {
+		if in.step != proven {
 			packets++
+		}
+		b.mu.Unlock()
+		if packets <= strangerPackets && !bytes.Equal(packet, early) {
+			b.receive(in, packet)
 		}
 		return packets <= strangerPackets
 	})
 }
 
-// answer returns a connection's queue.
-func (b *Bind) answer(in *incoming) chan<- []byte {
+// answer returns a connection's queue for a packet.
+func (b *Bind) answer(in *incoming, packet []byte) chan<- []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !in.answered {
-		in.answered, b.strangers = true, slices.DeleteFunc(b.strangers, func(other *incoming) bool { return other == in })
+	if in.step = max(in.step, answered); in.step != proven && link.IsSealed(packet) {
+		in.step = proven
+		b.unlist(in)
 	}
-	in.life.Reset(friendLife)
+	if in.step == proven {
+		in.life.Reset(friendLife)
+	}
 	return in.queue
 }

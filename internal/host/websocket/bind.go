@@ -22,6 +22,8 @@ const (
 	longestSilence = 15 * time.Second
 	// mostQueued packets wait for one connection, which is over a link's largest window. Others are dropped.
 	mostQueued = 256
+	// dialHeader of the request has a copy of a dial, which saves a round trip of the few seconds that a stranger gets.
+	dialHeader = "Voltmesh-Dial"
 )
 
 var transport = link.Transport{MTU: link.MaxPacket, Overhead: overhead, Lossless: true}
@@ -47,9 +49,9 @@ func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
 	var queue chan<- []byte
 	switch to := to.(type) {
 	case URL:
-		queue = b.dial(to)
+		queue = b.dial(to, packet)
 	case *incoming:
-		queue = b.answer(to)
+		queue = b.answer(to, packet)
 	default:
 		return false
 	}
@@ -60,8 +62,8 @@ func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
 	return true
 }
 
-// carry moves packets both ways until the connection fails, or welcome reports false for one that has come.
-func (b *Bind) carry(conn *ws.Conn, friend link.Endpoint, queue <-chan []byte, welcome func() bool) {
+// carry moves packets both ways until the connection fails, or take reports false for one that has come.
+func (b *Bind) carry(conn *ws.Conn, queue <-chan []byte, take func(packet []byte) bool) {
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
 	defer conn.CloseNow()
@@ -83,10 +85,8 @@ func (b *Bind) carry(conn *ws.Conn, friend link.Endpoint, queue <-chan []byte, w
 	conn.SetReadLimit(link.MaxPacket)
 	for {
 		_, packet, err := conn.Read(ctx)
-		if err != nil || !welcome() {
+		if silence.Reset(longestSilence); err != nil || !take(packet) {
 			return
 		}
-		silence.Reset(longestSilence)
-		b.receive(friend, packet)
 	}
 }

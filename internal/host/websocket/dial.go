@@ -2,6 +2,7 @@ package websocket
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -39,12 +40,13 @@ func (URL) Transport() link.Transport { return transport }
 // An outgoing is the latest connection to a URL. It needs the bind's mutex.
 type outgoing struct {
 	queue   chan []byte // nil once it has ended
+	dial    []byte      // the latest that no request has had
 	beganAt time.Time
 	failure error // why it could not be made, or the one before while it is being made
 }
 
-// dial returns the queue of a URL's connection, or nil.
-func (b *Bind) dial(to URL) chan<- []byte {
+// dial returns the queue of a URL's connection for a packet, or nil.
+func (b *Bind) dial(to URL, packet []byte) chan<- []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	o := b.dialled[to]
@@ -57,6 +59,9 @@ func (b *Bind) dial(to URL) chan<- []byte {
 		o = new(outgoing)
 		b.dialled[to] = o
 	}
+	if link.IsDial(packet) {
+		o.dial = bytes.Clone(packet)
+	}
 	if o.queue == nil && time.Since(o.beganAt) >= redialGap {
 		o.queue, o.beganAt = make(chan []byte, mostQueued), time.Now()
 		go b.keep(to, o, o.queue)
@@ -65,12 +70,16 @@ func (b *Bind) dial(to URL) chan<- []byte {
 }
 
 func (b *Bind) keep(to URL, o *outgoing, queue <-chan []byte) {
-	conn, err := b.connect(to)
+	b.mu.Lock()
+	dial := o.dial
+	o.dial = nil
+	b.mu.Unlock()
+	conn, err := b.connect(to, dial)
 	b.mu.Lock()
 	o.failure = err
 	b.mu.Unlock()
 	if err == nil {
-		b.carry(conn, to, queue, func() bool { return true })
+		b.carry(conn, queue, func(packet []byte) bool { b.receive(to, packet); return true })
 	}
 	b.mu.Lock()
 	o.queue = nil
@@ -89,11 +98,11 @@ func (b *Bind) Failure(to link.Endpoint) error {
 }
 
 // connect follows no redirect, so a card leads only where it says.
-func (b *Bind) connect(to URL) (*ws.Conn, error) {
+func (b *Bind) connect(to URL, dial []byte) (*ws.Conn, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, dialTimeout)
 	defer cancel()
 	client := &http.Client{Transport: opener(b.proxy), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	conn, _, err := ws.Dial(ctx, string(to), &ws.DialOptions{HTTPClient: client})
+	conn, _, err := ws.Dial(ctx, string(to), &ws.DialOptions{HTTPClient: client, HTTPHeader: http.Header{dialHeader: {base64.StdEncoding.EncodeToString(dial)}}})
 	if cause, ok := errors.AsType[*url.Error](err); ok {
 		err = cause.Err
 	}

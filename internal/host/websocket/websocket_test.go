@@ -2,10 +2,13 @@ package websocket
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"net/url"
 	"strings"
 	"testing"
@@ -16,11 +19,13 @@ import (
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
-// listening starts a bind that answers packets which begin with "friend", as a link answers only those with a friend's key.
+const dial, sealed = "\x31friend", "\x33friend"
+
+// listening starts a bind that answers packets with "friend" in them, as a link answers only those with a friend's key.
 func listening(t *testing.T) (address string) {
 	var b *Bind
 	b = NewBind(t.Context(), func(from link.Endpoint, packet []byte) {
-		if bytes.HasPrefix(packet, []byte("friend")) {
+		if bytes.Contains(packet, []byte("friend")) {
 			b.Send(from, packet)
 		}
 	})
@@ -86,7 +91,7 @@ func TestPlainWebSocketTakesATunnelThroughAProxy(t *testing.T) {
 		t.Error(why)
 	}
 	proxy.User = url.UserPassword("ana", "secret")
-	calling(t, &proxy).echo(t, to, "friend"+strings.Repeat(".", link.MaxPacket-6))
+	calling(t, &proxy).echo(t, to, sealed+strings.Repeat(".", link.MaxPacket-len(sealed)))
 }
 
 func TestNoRedirectIsFollowedAndNoUnknownCertificateTrusted(t *testing.T) {
@@ -103,7 +108,7 @@ func TestStrangersAreFewAndShortAndKeepNoFriendOut(t *testing.T) {
 	t.Parallel()
 	address, early := listening(t), calling(t, nil)
 	to := URL("ws://" + address)
-	early.echo(t, to, "friend 1")
+	early.echo(t, to, sealed+"1")
 	began := early.dialled[to].beganAt
 	var idle []net.Conn
 	opened := time.Now()
@@ -115,14 +120,14 @@ func TestStrangersAreFewAndShortAndKeepNoFriendOut(t *testing.T) {
 		defer conn.Close()
 		idle = append(idle, conn)
 	}
-	calling(t, nil).echo(t, to, "friend 2")
+	calling(t, nil).echo(t, to, sealed+"2")
 	for i, conn := range idle {
 		conn.SetReadDeadline(time.Now().Add(time.Minute))
 		if _, err := conn.Read(make([]byte, 1)); err != io.EOF || i < 2*mostStrangers && time.Since(opened) >= strangerLife {
 			t.Fatalf("stranger %d got %v after %s", i, err, time.Since(opened))
 		}
 	}
-	if early.echo(t, to, "friend 3"); early.dialled[to].beganAt != began {
+	if early.echo(t, to, sealed+"3"); early.dialled[to].beganAt != began {
 		t.Error("a friend's connection was closed")
 	}
 }
@@ -130,17 +135,56 @@ func TestStrangersAreFewAndShortAndKeepNoFriendOut(t *testing.T) {
 func TestAStrangerWhoSendsTooMuchIsCutOff(t *testing.T) {
 	address := listening(t)
 	for count, size := range map[int]int{1: link.MaxPacket + 2, strangerPackets: 1} {
-		conn, err := calling(t, nil).connect(URL("ws://" + address))
+		conn, err := calling(t, nil).connect(URL("ws://"+address), nil)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for range count {
 			conn.Write(t.Context(), ws.MessageBinary, make([]byte, size))
 		}
-		conn.Write(t.Context(), ws.MessageBinary, []byte("friend"))
+		conn.Write(t.Context(), ws.MessageBinary, []byte(sealed))
 		if _, _, err := conn.Read(t.Context()); err == nil {
 			t.Errorf("it was heard after %d packets of %d bytes", count, size)
 		}
 		conn.CloseNow()
+	}
+}
+
+func TestADialIsAnsweredAtOnceAndKeepsNoConnectionOpen(t *testing.T) {
+	t.Parallel()
+	conn, err := calling(t, nil).connect(URL("ws://"+listening(t)), []byte(dial))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), longestSilence-time.Second)
+	defer cancel()
+	conn.Write(ctx, ws.MessageBinary, []byte(dial))
+	if _, got, err := conn.Read(ctx); string(got) != dial {
+		t.Fatalf("got %q, %v", got, err)
+	}
+	if _, got, err := conn.Read(ctx); err == nil || ctx.Err() != nil {
+		t.Errorf("then it got %q, %v", got, err)
+	}
+}
+
+func TestAFloodDisplacesOnlyItsOwnConnections(t *testing.T) {
+	from := func(address, forwarded string, step step) *incoming {
+		client, _ := netip.ParseAddr(forwarded)
+		return &incoming{place: place{[6]netip.Prefix(append(networksOf(netip.MustParseAddr(address)), networksOf(client)...)), step}}
+	}
+	for what, stranger := range map[string]func(i int) *incoming{
+		"one address":     func(int) *incoming { return from("192.0.2.2", "", connected) },
+		"a network":       func(i int) *incoming { return from(fmt.Sprintf("2001:db8:%d::1", i), "", upgraded) },
+		"forged headers":  func(i int) *incoming { return from("192.0.2.2", fmt.Sprintf("%d.0.0.1", i), upgraded) },
+		"the same proxy":  func(int) *incoming { return from("127.0.0.1", "192.0.2.2", upgraded) },
+		"the same router": func(int) *incoming { return from("192.0.2.1", "", connected) },
+	} {
+		all := []*incoming{from("192.0.2.1", "", answered), from("127.0.0.1", "192.0.2.1", upgraded)}
+		for i := range mostStrangers {
+			all = append(all, stranger(i))
+		}
+		if greediest(all) != all[2] {
+			t.Errorf("%s does not lose its oldest", what)
+		}
 	}
 }

@@ -27,6 +27,14 @@ const (
 // IsControl reports, from the clear first byte of a packet, that no message caused it.
 func IsControl(packet []byte) bool { return len(packet) == 0 || packet[0]&mailBit == 0 }
 
+// IsDial reports whether a packet asks for a session.
+func IsDial(packet []byte) bool { return len(packet) > 0 && packet[0]&kindMask == kindDial }
+
+// IsSealed reports whether a packet is one of a session, which no recorded packet can open.
+func IsSealed(packet []byte) bool {
+	return len(packet) > 0 && (packet[0]&kindMask == kindSealed || packet[0]&kindMask == kindSealedOdd)
+}
+
 // widen returns the number with those low bits that is closest to near.
 func widen(low uint16, near uint32) uint32 { return near + uint32(int16(low-uint16(near))) }
 
