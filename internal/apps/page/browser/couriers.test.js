@@ -40,3 +40,16 @@ test("one tap has a friend carry what waits, and the page says when the node can
   await see(page, ".bubble", "Second", "Delivered");
   assert.deepEqual(complaints, []);
 });
+
+test("the page says what still needs the node: a message that is not carried, or a cancel that a courier has not heard", async () => {
+  const page = await fresh("farm");
+  await say(page, "Third");
+  const third = page.locator(".bubble", { hasText: "Third" });
+  await third.getByRole("button", { name: "Let friends carry it" }).press("Enter");
+  await see(page, ".bubble", "Third", "Safe to switch off");
+  await say(page, "Fourth");
+  await see(page, ".bubble", "Third", "Other messages still need this node");
+  await kill("harbor");
+  await third.locator("button:enabled", { hasText: "Cancel" }).press("Enter");
+  await see(page, ".bubble", "Third", "Keep this node on", "harbor may still deliver it");
+});

@@ -2,7 +2,7 @@
 
 import { allUnread, book } from "./book.js";
 import { make, onSubmit, part, update } from "./dom.js";
-import { bodyOf, textOf } from "./words.js";
+import { previewOf, textOf } from "./words.js";
 
 const waitingShown = 2;
 
@@ -11,7 +11,11 @@ const rung = new Set();
 /** @type {AudioContext | undefined} */
 let audio;
 
+/** A sound is due as soon as the browser allows one. */
+let owed = false;
+
 function ring() {
+  owed = audio?.state !== "running";
   if (audio?.state !== "running") return;
   for (const start of [0, 0.3, 0.6]) {
     const tone = new OscillatorNode(audio, { frequency: 880 });
@@ -22,8 +26,16 @@ function ring() {
   navigator.vibrate?.([200, 100, 200]);
 }
 
+/** Reports whether urgent mail or a bulletin is still to be read. */
+const isAlarming = () => document.querySelector("#alarm a, #bulletins article:not(.read)") !== null;
+
+export function showTitle() {
+  const fresh = allUnread().length;
+  document.title = `${isAlarming() ? "Urgent! " : ""}${fresh > 0 ? `(${fresh}) ` : ""}Voltmesh`;
+}
+
 export function showAlarm() {
-  const urgent = [...allUnread(), ...book.urgentWaiting]
+  const urgent = [...allUnread(), ...(book.kept ? book.urgentWaiting : book.urgentUnkept)]
     .filter((message) => message.urgent)
     .sort((a, b) => Date.parse(a.at ?? "") - Date.parse(b.at ?? ""));
   const fresh = urgent.filter(({ id }) => !rung.has(id));
@@ -34,7 +46,7 @@ export function showAlarm() {
       "a",
       { href: `#/messages/${message.with}` },
       make("b", {}, `Urgent: ${message.with}${message === oldest && urgent.length > 1 ? `, and ${urgent.length - 1} more` : ""}`),
-      make("span", { dir: "auto" }, bodyOf(message, 200)),
+      make("span", { dir: "auto" }, previewOf(message, 200)),
     );
   // What waits for room is in no conversation yet, so the bar is the only place that shows it.
   const shown = new Set([...(oldest ? [oldest] : []), ...book.urgentWaiting.slice(-waitingShown)]);
@@ -61,7 +73,7 @@ export function alarm(title, text) {
 for (const type of ["click", "keydown"]) {
   addEventListener(type, () => {
     audio ??= new AudioContext();
-    audio.resume();
+    audio.resume().then(() => owed && isAlarming() && ring());
   });
 }
 

@@ -5,7 +5,7 @@ import { call, callToStop } from "./api.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
 import { outbox } from "./outbox.js";
-import { askAgain, namesByAnswer, saveTable, tallyOf } from "./tally.js";
+import { askAgain, namesByAnswer, parseChoices, ringForHelp, saveTable, tallyOf } from "./tally.js";
 import { bodyOf, describe, textOf, timeOf } from "./words.js";
 
 const list = find("alert-list", HTMLTextAreaElement);
@@ -67,15 +67,27 @@ const failedStops = new Map();
 /** @param {Alert} alert */
 const sizeOf = ({ unsent, pending, delivered, failed }) => unsent + pending + delivered + failed;
 
+/** @param {Alert} alert */
+const repeatsOf = ({ id }) => listed.filter((each) => each.roll_call === id && each.id !== id);
+
+/** A repeat is shown on the card of its roll call. */
+const withCards = () => listed.filter(({ id, roll_call }) => roll_call === id || !listed.some((first) => first.id === roll_call));
+
+/** @param {Alert} alert */
+const stillGoing = (alert) => [alert, ...repeatsOf(alert)].filter(({ unsent, pending, cancelled }) => unsent + pending > 0 && !cancelled);
+
+/** @type {Set<string>} the buttons whose action is under way */
+const busy = new Set();
+
 export async function refreshAlerts() {
   /** @type {{ alerts: Alert[] }} */
   const { alerts } = await call("GET", "alerts");
   listed = alerts;
-  const latest = alerts.findLast((alert) => alert.roll_call === alert.id);
   const wanted = (/** @type {Alert} */ alert) =>
-    alert.id === opened || alert === latest || ((alert.pending > 0 || alert.ask) && sizeOf(alert) <= shortList);
-  const whole = alerts.map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert));
-  showAlerts(await Promise.all(whole));
+    alert.id === opened || alert.ask || (alert.pending + alert.failed > 0 && sizeOf(alert) <= shortList);
+  const whole = await Promise.all(withCards().map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert)));
+  showAlerts(whole);
+  ringForHelp(whole);
 }
 
 /** @param {Alert[]} alerts */
@@ -89,8 +101,14 @@ const showAlerts = (alerts) => update(part("sent-alerts"), ...alerts.map(alertCa
 function act(label, { id }, action) {
   return button(label, id, () =>
     attempt("alert", async () => {
-      await action();
-      await refreshAlerts();
+      if (busy.has(label + id)) return;
+      busy.add(label + id);
+      try {
+        await action();
+        await refreshAlerts();
+      } finally {
+        busy.delete(label + id);
+      }
     }),
   );
 }
@@ -142,9 +160,9 @@ async function prepareAgain(id) {
 function stop(alert) {
   if (!confirm("Stop this alert? Those who have it keep it.")) return;
   failedStops.delete(alert.id);
-  return callToStop(`alerts/${alert.id}/cancel`).catch((error) => {
+  return Promise.all(stillGoing(alert).map(({ id }) => callToStop(`alerts/${id}/cancel`))).catch((error) => {
     failedStops.set(alert.id, explain(error));
-    showAlerts(listed);
+    showAlerts(withCards());
   });
 }
 
@@ -152,9 +170,11 @@ function stop(alert) {
 function alertCard(alert) {
   const { id, unsent, pending, delivered, failed } = alert;
   const total = sizeOf(alert);
-  const stoppable = unsent + pending > 0 && !alert.cancelled;
+  const stoppable = stillGoing(alert).length > 0;
   const failure = stoppable && failedStops.get(id);
-  const rest = Object.entries({ "on the way": pending, "not sent yet": unsent, failed }).filter(([, n]) => n > 0);
+  const doubtful = alert.recipients?.filter(({ state, reason }) => state === "failed" && reason !== "expired").length;
+  const ended = doubtful === undefined ? { "failed or not confirmed": failed } : { failed: failed - doubtful, "not confirmed": doubtful };
+  const rest = Object.entries({ "on the way": pending, "not sent yet": unsent, ...ended }).filter(([, n]) => n > 0);
   const tone = failed > 0 ? "bad" : delivered < total ? "wait" : "good";
   const refusal = alert.recipients?.find((each) => each.state === "unsent" && each.refusal)?.refusal;
   const actions = [act(id === opened ? "Hide names" : "Show names", alert, () => (opened = id === opened ? "" : id))];
@@ -168,7 +188,11 @@ function alertCard(alert) {
   return make(
     "li",
     { class: "card" },
-    make("p", { class: "quiet" }, [timeOf(alert.at), alert.urgent && "Urgent", alert.cancelled && "Stopped"].filter(Boolean).join(" · ")),
+    make(
+      "p",
+      { class: "quiet" },
+      [timeOf(alert.at), alert.urgent && "Urgent", alert.cancelled && !stoppable && "Stopped"].filter(Boolean).join(" · "),
+    ),
     make("p", { dir: "auto" }, bodyOf(alert, 500)),
     make("progress", { value: String(delivered / total), "aria-hidden": "true" }),
     make(
@@ -176,6 +200,9 @@ function alertCard(alert) {
       {},
       make("b", { class: tone }, `Delivered to ${delivered.toLocaleString()} of ${total.toLocaleString()}`),
       rest.map(([word, n]) => ` · ${n.toLocaleString()} ${word}`).join(""),
+    ),
+    ...repeatsOf(alert).map((again) =>
+      make("p", { class: "quiet" }, `Asked again, ${timeOf(again.at)}. Delivered to ${again.delivered} of ${sizeOf(again)}.`),
     ),
     ...tallyOf(alert),
     ...notFound(alert),
@@ -204,7 +231,7 @@ onSubmit("alert", async () => {
   if (!form.text.trim()) throw new Error("the alert has no text");
   const body = btoa(Array.from(new TextEncoder().encode(form.text), (byte) => String.fromCharCode(byte)).join(""));
   const { key, tries } = await keyFor(form.text, Number(form.deadline));
-  const question = form.ask.trim() && `&ask=${encodeURIComponent(form.ask)}`;
+  const question = form.ask.trim() && `&ask=${encodeURIComponent(parseChoices(form.ask).join())}`;
   /** @type {Alert} */
   const alert = await call("POST", `alerts?deadline=${form.deadline}s&urgent=${form.urgent}${question}`, {
     body: JSON.stringify({ list: form.list, body }),

@@ -24,13 +24,14 @@ export class Refusal extends Error {
  * @returns {Promise<T>}
  */
 export async function call(method, path, { body, headers, wait = 0 } = {}) {
+  const token = localStorage.getItem("token");
   let response;
   let answer;
   try {
     response = await fetch(`v1/${path}`, {
       method,
       body,
-      headers: { Authorization: `Bearer ${localStorage.getItem("token")}`, ...headers },
+      headers: { Authorization: `Bearer ${token}`, ...headers },
       cache: "no-store",
       signal: AbortSignal.timeout(1000 * (wait + answerSeconds)),
     });
@@ -38,7 +39,7 @@ export async function call(method, path, { body, headers, wait = 0 } = {}) {
   } catch (cause) {
     throw new Error("the node does not answer", { cause });
   }
-  if (response.status === 401 && !headers?.Authorization) {
+  if (response.status === 401 && !headers?.Authorization && token === localStorage.getItem("token")) {
     localStorage.removeItem("token"); // the node has a new one
     location.reload();
   }
@@ -70,14 +71,19 @@ export const cancel = (id, wait = 0) => callToStop(`sent/${encodeURIComponent(id
 
 export const signedIn = () => localStorage.getItem("token") !== null;
 
+/** @param {string} text a link, or a bare token */
+export function tokenIn(text) {
+  const inLink = text.split("#token=")[1];
+  return (inLink === undefined ? text : decodeURIComponent(inLink)).trim();
+}
+
 /**
  * Remembers the token in a link from "voltmesh page", or a bare one. It asks the node first, so that a link from
  * elsewhere cannot replace a good token.
  * @param {string} text
  */
 export async function signIn(text) {
-  const inLink = text.split("#token=")[1];
-  const token = (inLink === undefined ? text : decodeURIComponent(inLink)).trim();
+  const token = tokenIn(text);
   const wrong = new Error("this is not the node's token");
   if (!/^[!-~]+$/.test(token)) throw wrong;
   try {
@@ -101,13 +107,13 @@ export const thisNode = () => localStorage.getItem("node") ?? undefined;
 export const isPerson = () => thisNode()?.includes("@") ?? false;
 
 /**
- * What one person has typed on a shared phone is not for the next.
+ * What one person has typed or read on a shared phone is not for the next.
  * @param {{ name: string, network: string }} status
  */
 export function noteNode({ name, network }) {
   const node = `${name} of ${network}`;
   if (node !== thisNode() && (isPerson() || name.includes("@"))) {
-    for (const key of Object.keys(localStorage)) if (key.startsWith("typed ")) localStorage.removeItem(key);
+    for (const key of Object.keys(localStorage)) if (key.startsWith("typed ") || key === "read bulletins") localStorage.removeItem(key);
   }
   localStorage.setItem("node", node);
 }

@@ -19,6 +19,8 @@ export const book = {
   full: false,
   /** @type {Entry[]} the starts of urgent messages that wait for room */
   urgentWaiting: [],
+  /** @type {Entry[]} each sender's newest urgent message in the inbox, for a node that keeps no conversations */
+  urgentUnkept: [],
   /** @type {Map<string, Entry[]>} by the other node, the one with the newest message last */
   threads: new Map(),
 };

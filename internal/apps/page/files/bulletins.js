@@ -1,11 +1,11 @@
 // Warnings to the whole network. They stand above all else, and ring unless somebody has read them at this device.
 
 /** @import { Bulletin, BulletinPage } from "../types.js" */
-import { alarm } from "./alarm.js";
+import { alarm, showTitle } from "./alarm.js";
 import { call, Refusal, sleep, thisNode } from "./api.js";
 import { attempt, button, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
-import { bodyOf, textOf, timeOf } from "./words.js";
+import { bodyOf, previewOf, textOf, timeOf } from "./words.js";
 
 const wait = 25;
 const shortWait = 2;
@@ -35,7 +35,7 @@ function banner(bulletin) {
     "article",
     { class: read ? "read" : "" },
     make("b", {}, read ? `${from}:` : `Bulletin from ${from}, ${timeOf(at)}. In force until ${timeOf(until)}.`),
-    make("p", { dir: "auto" }, bodyOf(bulletin, most)),
+    make("p", { dir: "auto" }, (read ? previewOf : bodyOf)(bulletin, most)),
     button(read ? "Show" : "I have read it", id, () => mark(id, !read)),
   );
 }
@@ -49,13 +49,14 @@ function ownRow(bulletin) {
   const withdraw = () => confirm("End this bulletin everywhere?") && call("DELETE", `bulletins/${id}`);
   const replace = button("Replace it with the text above", id, () => attempt("bulletin", () => send(id)));
   const end = button("Withdraw", id, () => attempt("bulletin", withdraw), "plain danger");
-  return make("li", {}, make("span", { dir: "auto" }, bodyOf(bulletin, 80)), end, replace);
+  return make("li", {}, make("span", { dir: "auto" }, previewOf(bulletin, 80)), end, replace);
 }
 
 function show() {
   update(part("bulletins"), ...inForce.map(banner));
   update(part("own-bulletins"), ...inForce.filter(({ from }) => thisNode()?.startsWith(`${from} of `)).map(ownRow));
   part("bulletins").hidden = inForce.length === 0;
+  showTitle();
 }
 
 /** @param {() => Promise<void>} [meanwhile] is called every few seconds, between two waits, so that it needs no connection of its own */
@@ -95,6 +96,7 @@ let unanswered = { terms: "", key: "" };
 async function send(replaces = "") {
   const body = text.value.trim();
   if (!body) throw new Error("the bulletin has no text");
+  if (new Blob([body]).size > most) throw new Error("the bulletin is too long: the limit is 1,000 bytes");
   if (!confirm("Show this on every node of the network, and ring there?")) return "";
   const terms = `${lifetime.value} ${body}`;
   if (unanswered.terms !== terms) unanswered = { terms, key: newKey() };

@@ -31,17 +31,24 @@ const list = new Intl.ListFormat("en");
  * Says whether a message needs this node any more, if it has asked for couriers.
  * @param {Waiting | undefined} message
  * @param {string} tag
+ * @param {Map<string, Waiting>} outbox
  */
-export function courierNotes(message, tag) {
-  if (message?.state !== "pending" || !message.couriers) return [];
-  const { to, couriers, no_courier } = message;
+export function courierNotes(message, tag, outbox) {
+  if (!message?.couriers) return [];
+  const { to, state, couriers, no_courier } = message;
   const note = (/** @type {string} */ tone, /** @type {string} */ word, /** @type {string} */ why) => [
     make(tag, { class: "quiet" }, make("b", { class: tone }, word), ` ${why}`),
   ];
+  if (state !== "pending") {
+    const why = `${list.format(couriers)} may still deliver it, until this node has reached them or ${to}.`;
+    return couriers.length > 0 ? note("wait", "Keep this node on.", why) : [];
+  }
   if (no_courier === "upgrade") return note("wait", "Keep this node on.", `${to} takes nothing that friends carry until it is upgraded.`);
   if (couriers.length > 0) {
     const unless = `If ${to} has an older version or a new disk, it may wait until you are back.`;
-    return note("good", "Safe to switch off.", `${list.format(couriers)} will bring it when ${to} is in reach. ${unless}`);
+    const brings = `${list.format(couriers)} will bring it if ${to} is in reach before its time runs out. ${unless}`;
+    const needy = [...outbox.values()].some((each) => (each.state === "pending") !== Boolean(each.couriers?.length));
+    return needy ? note("wait", "Other messages still need this node.", brings) : note("good", "Safe to switch off.", brings);
   }
   /** @type {Record<string, string>} */
   const reasons = {

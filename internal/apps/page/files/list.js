@@ -2,11 +2,12 @@
 
 /** @import { Entry } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
+import { showTitle } from "./alarm.js";
 import { parseName } from "./api.js";
 import { allUnread, book, isFailure, markAllRead } from "./book.js";
 import { count, find, make, onSubmit, part, update } from "./dom.js";
 import { drafts, madeAt } from "./drafts.js";
-import { bodyOf, describe, describeDraft, textOf, timeOf } from "./words.js";
+import { describe, describeDraft, inOneLine, previewOf, textOf, timeOf } from "./words.js";
 
 const search = find("search", HTMLInputElement);
 let current = "";
@@ -55,7 +56,7 @@ function peerRow({ name, shown, draft, found, urgent, unread, failed }) {
     make(
       "span",
       { class: "quiet", dir: "auto" },
-      (draft?.fields?.type ? "A photo" : draft?.text.slice(0, 200)) ?? (shown ? bodyOf(shown, 200) : ""),
+      draft ? inOneLine(draft.fields?.type ? "A photo" : draft.text.slice(0, 200)) : shown ? previewOf(shown, 200) : "",
     ),
     make("span", { class: "marks" }, ...marks),
   );
@@ -78,7 +79,7 @@ export function showList(open) {
   part("full").hidden = !book.full;
   const fresh = allUnread().length;
   update(part("unread"), ...(fresh > 0 ? [String(fresh)] : []));
-  document.title = `${part("alarm").hasChildNodes() ? "Urgent! " : ""}${fresh > 0 ? `(${fresh}) ` : ""}Voltmesh`;
+  showTitle();
 }
 
 search.addEventListener("input", () => showList(current));

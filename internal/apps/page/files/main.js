@@ -2,10 +2,11 @@
 
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
-import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode } from "./api.js";
-import { book, followBook } from "./book.js";
+import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, tokenIn } from "./api.js";
+import { allUnread, book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
 import { copy } from "./codes.js";
+import { claimAddress, mayDropToken, noteLink, wasSignedOut, whose } from "./device.js";
 import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
@@ -16,11 +17,14 @@ import { refreshOutbox } from "./outbox.js";
 import { refreshPerson } from "./person.js";
 import { claim, inSetup, openPassing, openSetup } from "./setup.js";
 import { refreshWelcome } from "./welcome.js";
+import "./taps.js";
 
 const refreshSeconds = 2;
 let started = false;
-/** Whose page this is, if it is one person's. */
-const whose = () => (isPerson() ? thisNode() : "");
+/** A link is being tried, or has failed. Whoever brought it is not shown the mail of the stored token. */
+let barred = false;
+/** The unread replies at the last look at the alerts. Another may be a call for help. */
+let replies = "";
 let startedFor = whose();
 
 /** Reads an address such as #/messages/clinic-17. */
@@ -35,12 +39,24 @@ const brought = () => location.hash.match(/^#(voltmesh-.*)/)?.[1] ?? "";
 /** @param {string} link */
 const follow = (link) => (link.includes("#setup=") ? claim(link) : signIn(link));
 
+/** @param {string} link from the address bar */
+async function followAddress(link) {
+  const another = link.startsWith("#token=") && tokenIn(link) !== localStorage.getItem("token");
+  if (another && wasSignedOut(link)) throw new Error("this link was signed out on this device: if it is yours, paste it here");
+  if (another && !mayDropToken()) return;
+  const input = find("token", HTMLInputElement);
+  input.value = link; // so that Open tries it again
+  await follow(link);
+  input.value = "";
+  if (link.startsWith("#token=")) noteLink(link);
+}
+
 function show() {
   const { tab, name } = place();
   const welcome = tab === "messages" && book.loaded && !book.kept && !isPerson();
-  const section = brought() ? "passing" : inSetup() ? "setup" : !started ? "locked" : welcome ? "welcome" : tab;
+  const section = brought() ? "passing" : inSetup() ? "setup" : !started || barred ? "locked" : welcome ? "welcome" : tab;
   for (const each of document.querySelectorAll("section")) each.hidden = each.id !== section;
-  part("tabs").hidden = !started;
+  part("tabs").hidden = part("alarm").hidden = !started || barred;
   for (const link of part("tabs").querySelectorAll("a")) link.ariaCurrent = link.hash === `#/${tab}` ? "page" : null;
   const peer = section === "messages" ? name : "";
   document.body.classList.toggle("in-thread", peer !== "");
@@ -52,11 +68,16 @@ async function refreshSection(status) {
   const { closed, pending, unconfirmed } = status.mail;
   part("alerts-unknown").hidden = !closed;
   part("sent-alerts").hidden = !!closed;
-  if (place().tab === "friends") return refreshRoute();
-  if (!part("welcome").hidden) await refreshWelcome(status);
+  if (book.loaded && !book.kept) await refreshWelcome(status);
+  if (place().tab === "friends") await refreshRoute().catch((error) => update(part("route-note"), explain(error)));
   if (closed) return;
   await refreshOutbox(pending + unconfirmed);
+  const unread = allUnread()
+    .flatMap(({ id, reply_to }) => (reply_to ? [id] : []))
+    .join();
   if (place().tab === "alerts") await refreshAlerts();
+  else if (unread && unread !== replies) await refreshAlerts().catch(() => {}); // a token need not have the right
+  replies = unread;
 }
 
 async function followStatus() {
@@ -64,7 +85,7 @@ async function followStatus() {
 }
 
 async function refresh() {
-  if (document.hidden) return;
+  if (document.hidden && book.kept) return; // without conversations, only this finds urgent mail
   try {
     if (isPerson()) {
       await refreshPerson();
@@ -92,16 +113,27 @@ async function refresh() {
 async function navigate() {
   const link = location.hash;
   if (/^#(token|setup)=/.test(link)) {
+    const own = link === `#token=${localStorage.getItem("token")}`;
+    if (!own && signedIn() && isPerson()) {
+      localStorage.removeItem("token"); // the phone has changed hands, whether or not the link is good
+      if (started) return location.reload();
+    }
     history.replaceState(null, "", location.pathname);
-    await attempt("unlock", () => follow(link));
+    barred = !own;
+    if (started) show();
+    await attempt("unlock", async () => {
+      await followAddress(link);
+      barred = false;
+    });
   }
+  claimAddress();
   if (started && (inSetup() || whose() !== startedFor)) return location.reload();
   const wanted = inSetup() ? "certificate" : signedIn() && !isPerson() ? "card" : "nothing";
   const taken = brought().startsWith(`voltmesh-${wanted}-`) ? brought() : "";
   if (taken) history.replaceState(null, "", "#/friends");
   openPassing(brought());
   if (inSetup()) openSetup(taken);
-  else if (!started && signedIn()) {
+  else if (!started && signedIn() && !barred) {
     [started, startedFor] = [true, whose()];
     document.body.classList.toggle("person", isPerson());
     if (!isPerson()) followStatus();
@@ -121,7 +153,7 @@ async function navigate() {
 onSubmit("unlock", async () => {
   const input = find("token", HTMLInputElement);
   await follow(input.value);
-  input.value = "";
+  [input.value, barred] = ["", false];
   await navigate();
 });
 
@@ -130,33 +162,14 @@ onSubmit("share", () => {
   return copy(Object.assign(find("own-link", HTMLTextAreaElement), { value: link, hidden: false }));
 });
 
-// The second half of a double tap on a link would press whatever has taken the link's place.
-const [doubleTapMs, fingerPixels] = [1000, 40];
-/** @type {MouseEvent | undefined} */
-let linkTap;
-addEventListener(
-  "click",
-  (tap) => {
-    if (tap.detail === 0) return; // the keyboard
-    if (tap.target instanceof Element && tap.target.closest("a")) linkTap = tap;
-    else if (
-      linkTap &&
-      tap.timeStamp - linkTap.timeStamp < doubleTapMs &&
-      Math.hypot(tap.x - linkTap.x, tap.y - linkTap.y) < fingerPixels
-    ) {
-      tap.preventDefault();
-      tap.stopPropagation();
-    }
-  },
-  { capture: true },
-);
-
 addEventListener("hashchange", navigate);
 document.addEventListener("visibilitychange", show);
-addEventListener("storage", () => {
-  // Another tab has signed out, or has changed a draft and may be closed before it is sent.
-  if (started && (!signedIn() || whose() !== startedFor)) location.reload();
-  else if (started) offerDrafts();
+/** Another tab may have signed out, or have changed a draft and be closed before it is sent. */
+function heedOtherTabs() {
+  if (started && (!signedIn() || whose() !== startedFor)) return location.reload();
+  if (started) offerDrafts();
   show();
-});
+}
+addEventListener("storage", heedOtherTabs);
+addEventListener("pageshow", ({ persisted }) => persisted && heedOtherTabs());
 navigate();

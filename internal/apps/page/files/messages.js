@@ -4,12 +4,14 @@
 /** @import { Draft } from "./drafts.js" */
 /** @import { State } from "./words.js" */
 import { showAlarm } from "./alarm.js";
+import { choiceIn, standingAnswer } from "./answers.js";
 import { call, cancel, cancelSeconds, isPerson, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { cancelDraft, draftEvents, drafts, forget, replaced, send } from "./drafts.js";
 import { showList } from "./list.js";
+import { breakable, startOf } from "./long.js";
 import { outbox } from "./outbox.js";
 import { attachment, isFile, isPhoto, shrink } from "./photos.js";
 import { readSoFar, watchReading, whollyInView } from "./reading.js";
@@ -43,6 +45,10 @@ let found = "";
 /** @type {Map<string, string>} by a message's id, why the latest try to cancel it failed */
 const failedCancels = new Map();
 
+/** @type {WeakSet<Entry>} long messages that the reader has asked to see whole */
+const unfolded = new WeakSet();
+const isFolded = (/** @type {Entry} */ message) => !unfolded.has(message) && startOf(textOf(message)) !== textOf(message);
+
 const thread = () => book.threads.get(peer) ?? [];
 const isNew = (/** @type {Entry} */ message) => message.unread && !seen.has(message);
 const isSought = (/** @type {Entry} */ message) => (found ? message.id === found : isNew(message) && (message.urgent || !alarmed));
@@ -57,7 +63,13 @@ function bubble(mine, body, time, state) {
   const notes = make("p", { class: "quiet notes" }, time);
   if (state) notes.append(time && " · ", make("b", { class: state[0] }, state[1]), state[2] && `. ${state[2]}`);
   const speaker = make("span", { class: "unseen" }, mine ? "You: " : `${peer}: `);
-  return make("li", { class: mine ? "bubble mine" : "bubble" }, speaker, make("p", { class: "body", dir: "auto" }, body), notes);
+  return make(
+    "li",
+    { class: mine ? "bubble mine" : "bubble" },
+    speaker,
+    make("p", { class: "body", dir: "auto" }, typeof body === "string" ? breakable(body) : body),
+    notes,
+  );
 }
 
 /**
@@ -108,7 +120,8 @@ function tryToCancel(id) {
 }
 
 /** @param {Entry} message */
-const contentOf = (message) => (isPhoto(message) ? attachment(message) : bodyOf(message));
+const contentOf = (message) =>
+  isPhoto(message) ? attachment(message) : isFolded(message) ? `${startOf(textOf(message))}…` : bodyOf(message);
 
 /** @param {Entry} message */
 function sentBubble(message) {
@@ -117,7 +130,7 @@ function sentBubble(message) {
   const item = bubble(true, contentOf(message), timeOf(message.at), describe(message, waitingFor));
   const waits = !state && !cancelled;
   const actions = waits ? [act("Cancel", id, () => tryToCancel(id))] : [];
-  if (waits) item.append(...courierNotes(outbox.get(id), "p"));
+  if (!state || message.reason === "unconfirmed") item.append(...courierNotes(outbox.get(id), "p", outbox));
   const failure = cancelled ? undefined : failedCancels.get(id);
   if (failure) item.append(make("p", { class: "quiet bad" }, make("b", {}, "The cancel failed."), waits ? ` ${failure} Try again.` : ""));
   if (wasSentAgain(message)) item.append(make("p", { class: "quiet" }, "It was sent again."));
@@ -137,7 +150,7 @@ function receivedBubble(message) {
   if (message.body && !textOf(message) && !isPhoto(message)) item.append(make("p", {}, attachment(message)));
   if (message.person && !isPerson())
     item.append(make("p", { class: "quiet" }, `It is for ${message.person}, whom this node did not have.`));
-  if (message.ask) item.append(choices(message));
+  if (message.ask) item.append(choices(message), make("p", { class: "quiet" }, "The latest choice counts, for everyone at this node."));
   if (message.recovered) {
     item.append(
       make("p", { class: "quiet" }, make("b", { class: "wait" }, "Recovered"), " after a lost disk. Newer messages may have come first."),
@@ -154,11 +167,12 @@ function receivedBubble(message) {
  * One tap answers a question. Another changes the answer.
  * @param {Entry} question
  */
-function choices({ id, ask = [] }) {
-  const sent = thread().findLast((each) => each.kind === "sent" && each.reply_to === id && each.state !== "failed");
-  const given = drafts().findLast((draft) => draft.fields?.reply_to === id && !draft.stopped)?.text ?? (sent && textOf(sent));
+function choices(question) {
+  const { id, ask = [] } = question;
+  const given = standingAnswer(question, thread());
   const buttons = ask.map((choice) => {
-    const made = act(choice, id, () => choice !== given && send(peer, choice, Number(usualDeadline), false, "", { reply_to: id }));
+    // Even the answer that shows is sent, since a command or a program may have given another.
+    const made = act(choice, id, () => send(peer, choice, Number(usualDeadline), false, "", { reply_to: id }));
     made.ariaPressed = String(choice === given);
     return made;
   });
@@ -172,6 +186,7 @@ const isLong = (/** @type {string} */ body) => body.length > 1000 || body.split(
 function messageBubble(message) {
   const item = message.kind === "sent" ? sentBubble(message) : receivedBubble(message);
   item.dataset.id = message.id;
+  if (isFolded(message)) item.querySelector(".body")?.after(act("Show all of it", message.id, () => unfolded.add(message)));
   item.classList.toggle("urgent", message.urgent ?? false);
   if (message.urgent) item.querySelector(".body")?.before(make("b", { class: "quiet bad" }, "Urgent"));
   return item;
@@ -220,7 +235,8 @@ function newBubbles() {
 }
 
 watchReading(scroller, newBubbles, (ids) => {
-  if (ids.size > 0 && book.loaded && !removing) report(thread().filter((message) => isNew(message) && ids.has(message.id)));
+  if (ids.size > 0 && book.loaded && !removing)
+    report(thread().filter((message) => isNew(message) && !isFolded(message) && ids.has(message.id)));
   if (!document.hidden) offerNewer();
 });
 
@@ -316,21 +332,25 @@ onSubmit("begin", () => call("PUT", "conversations"));
 
 onSubmit("compose", () => {
   if (!text.value.trim()) throw new Error("the message has no text");
-  send(peer, text.value, Number(deadline.value), urgentBox.checked);
+  const received = thread().filter(({ kind }) => kind === "received");
+  const question = received.findLast((each) => choiceIn(each, text.value));
+  const answered = question === received.at(-1) ? question : undefined; // or a "Yes" may be meant for something later
+  send(peer, text.value, Number(deadline.value), urgentBox.checked, "", answered && { reply_to: answered.id });
   [text.value, urgentBox.checked] = ["", false];
   keepTyped();
   text.focus();
   showEnd();
+  return question && !answered ? "This does not count as an answer to the earlier question. To answer that, tap a choice under it." : "";
 });
 
 const photo = find("photo", HTMLInputElement);
 part("add-photo").addEventListener("click", () => photo.click());
 photo.addEventListener("change", () =>
   attempt("compose", async () => {
-    const [to, file] = [peer, photo.files?.[0]];
+    const [to, file, urgent] = [peer, photo.files?.[0], urgentBox.checked];
     photo.value = "";
     if (!file) return;
-    send(to, await shrink(file), Number(deadline.value), false, "", { type: "image/jpeg" });
+    send(to, await shrink(file), Number(deadline.value), urgent, "", { type: "image/jpeg" });
     if (to === peer) showEnd();
   }),
 );

@@ -76,7 +76,12 @@ export function showNode(status) {
 
 onSubmit("free", async () => {
   if (!book.kept) return "The page has copied nothing from the inbox yet.";
-  if (!confirm("Empty the inbox? A program that reads it will not get the messages that it has not read yet.")) return;
+  if (
+    !confirm(
+      "Empty the inbox? A program that reads it will not get the messages that it has not read yet. Friends then keep only the newest, as far as they have room, so a lost disk can take the rest.",
+    )
+  )
+    return;
   await call("POST", "inbox/ack-read", { wait: freeSeconds });
   return book.unread > 0
     ? "The inbox is emptied up to the first unread message. The rest waits until you have read that."
@@ -89,10 +94,4 @@ onSubmit("erase", async () => {
   for (const { key, stopped } of drafts()) if (stopped) forget(key);
   for (const name of Object.keys(localStorage)) if (name.startsWith("typed ")) localStorage.removeItem(name);
   return "The conversations are erased, but for any unread messages.";
-});
-
-onSubmit("lock", () => {
-  if (drafts().some(({ confirmed }) => !confirmed) && !confirm("Sign out, and drop the messages that are not sent yet?")) return;
-  localStorage.clear();
-  location.reload();
 });

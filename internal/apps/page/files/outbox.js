@@ -31,9 +31,10 @@ export async function refreshOutbox(unsettled) {
     link.toggleAttribute("hidden", others === 0);
     update(link, `Still waiting to go, and in no conversation: ${count(others, "message")}`);
   }
-  part("waiting").hidden = pending.length === 0 && !part("waiting").querySelector("output")?.value;
-  const more = pending.length > mostRows ? [make("li", {}, make("span", {}, `These are the oldest ${mostRows}.`))] : [];
-  update(part("outbox"), ...pending.slice(0, mostRows).map(waitingRow), ...more);
+  const listed = all.filter(({ state, couriers }) => state === "pending" || couriers?.length);
+  part("waiting").hidden = listed.length === 0 && !part("waiting").querySelector("output")?.value;
+  const more = listed.length > mostRows ? [make("li", {}, make("span", {}, `These are the oldest ${mostRows}.`))] : [];
+  update(part("outbox"), ...listed.slice(0, mostRows).map(waitingRow), ...more);
 }
 
 /** @param {Waiting} message */
@@ -48,9 +49,9 @@ function waitingRow(message) {
     "li",
     {},
     make("b", {}, `To ${to}`),
-    button("Cancel", id, () => attempt("waiting", stop)),
+    message.state === "pending" ? button("Cancel", id, () => attempt("waiting", stop)) : make("span", {}, "Not confirmed"),
     make("span", { class: "quiet" }, `It has waited for ${span(age_s)}. ${obstacle(to, waiting_for)}`),
-    ...courierNotes(message, "span"),
+    ...courierNotes(message, "span", outbox),
     ...(mayAskCouriers(message) ? [button(courierLabel, id, () => attempt("waiting", () => askCouriers(id, outbox)))] : []),
   );
 }

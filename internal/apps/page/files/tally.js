@@ -1,6 +1,7 @@
 // The answers to an alert that asks a question. The node lists those who need help first.
 
 /** @import { Alert, Recipient } from "../types.js" */
+import { alarm } from "./alarm.js";
 import { call } from "./api.js";
 import { count, make } from "./dom.js";
 
@@ -12,8 +13,10 @@ const namesAtOnce = 20;
  */
 function groupsOf({ ask = [], recipients = [] }) {
   const names = (/** @type {(each: Recipient) => boolean} */ test) => recipients.filter(test).map(({ to }) => to);
+  const answered = ask.map((word, i) => ({ word, tone: i === 0 ? "good" : "bad", names: names(({ answer }) => answer === word) }));
   return [
-    ...ask.map((word, i) => ({ word, tone: i === 0 ? "good" : "bad", names: names(({ answer }) => answer === word) })).reverse(),
+    ...answered.slice(1),
+    ...answered.slice(0, 1),
     { word: "Not answered", tone: "wait", names: names(({ answer, reached }) => !answer && Boolean(reached)) },
     { word: "Not reached", tone: "wait", names: names(({ answer, reached }) => !answer && !reached) },
   ];
@@ -44,6 +47,31 @@ export const namesByAnswer = (alert) =>
   groupsOf(alert)
     .filter(({ names }) => names.length > 0)
     .map(({ word, tone, names }) => make("p", {}, make("b", { class: tone }, make("bdi", {}, word), ": "), names.join(", ")));
+
+/** @type {Set<string>} the calls for help that have rung, and still stand */
+let rung = new Set();
+
+/** @param {Alert[]} alerts */
+export function ringForHelp(alerts) {
+  const calls = alerts.flatMap(({ id, ask = [], recipients = [] }) =>
+    recipients.flatMap(({ to, answer }) => (answer && answer !== ask[0] ? [{ key: `${id} ${to} ${answer}`, to, answer }] : [])),
+  );
+  const fresh = calls.find(({ key }) => !rung.has(key));
+  rung = new Set(calls.map(({ key }) => key));
+  if (fresh) alarm(`Answer from ${fresh.to}`, fresh.answer);
+}
+
+/**
+ * Reads choices as people type them. Other marks part them only where there is no comma.
+ * @param {string} text
+ */
+export function parseChoices(text) {
+  const comma = /[,，、،]/;
+  return text
+    .split(comma.test(text) ? comma : /[/／;；؛|]/)
+    .map((choice) => choice.trim())
+    .filter(Boolean);
+}
 
 /** @param {string} id */
 export async function saveTable(id) {

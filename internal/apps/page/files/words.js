@@ -58,6 +58,18 @@ export function bodyOf(message, most) {
 }
 
 /**
+ * Joins the lines of a text. Each keeps its own direction.
+ * @param {string} text
+ */
+export const inOneLine = (text) => make("span", {}, ...text.split(/(\n)/).map((line, i) => (i % 2 ? line : make("bdi", {}, line))));
+
+/** @type {typeof bodyOf} */
+export function previewOf(message, most) {
+  const body = bodyOf(message, most);
+  return typeof body === "string" && body.includes("\n") ? inOneLine(body) : body;
+}
+
+/**
  * @param {string} to
  * @param {string | undefined} waitingFor as in the outbox
  */

@@ -1,0 +1,94 @@
+// A home asks a clinic who is safe, and sends it awkward texts.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { ask, fresh } from "./clinic.js";
+import { browser, desktop, goTo, open, readAll, say, see, voltmesh, writeTo } from "./rig.js";
+
+after(() => browser.close());
+
+const [clinic, home] = [await fresh(), await open("home", desktop)];
+home.on("dialog", (dialog) => dialog.accept());
+const choice = (/** @type {string} */ name) => clinic.getByRole("button", { name, exact: true });
+
+test("an urgent question rings at the first touch, in any section and without Start", async () => {
+  await goTo(home, "Alerts");
+  await home.getByLabel("Names, one").fill("clinic");
+  await home.getByLabel("What to tell them").fill("Are you safe?");
+  await home.getByLabel("Choices for an answer").fill("Safe / Need help / Away /");
+  await home.getByRole("button", { name: "Alert them" }).press("Enter");
+  await clinic.evaluate(() => {
+    location.hash = "#/node";
+    OscillatorNode.prototype.start = () => document.body.classList.add("rang");
+  });
+  await see(clinic, "#alarm", "Are you safe?");
+  assert.match(await clinic.title(), /^Urgent/);
+  await clinic.locator("h1").tap();
+  await see(clinic, "body.rang");
+});
+
+test("a question that is asked again has one card, and one answer", async () => {
+  await see(home, "#sent-alerts li", "Delivered to 1 of 1");
+  await home.getByRole("button", { name: "Ask the rest again" }).press("Enter");
+  await see(home, "#sent-alerts li:only-child", /Asked again.*Delivered to 1 of 1.*Need help: 0.*Away: 0.*Safe: 0/);
+  await ask("clinic", "PUT", "conversations");
+  await clinic.goto(new URL("#/messages/home", clinic.url()).href);
+  for (const [i, name] of ["Need help", "Safe", "Need help"].entries()) {
+    await clinic
+      .locator(".choices button:enabled", { hasText: name })
+      .nth(1 - (i % 2))
+      .press("Enter");
+    await see(home, ".tally", `${name}: 1`);
+    assert.deepEqual(await clinic.locator('.choices [aria-pressed="true"]').allTextContents(), [name, name]);
+  }
+});
+
+test("a choice that is typed under the question counts", async () => {
+  await say(clinic, "away");
+  await see(home, ".tally", "Away: 1");
+});
+
+test("neither the second half of a double tap answers, nor a tap that began elsewhere", async () => {
+  await choice("Safe").last().tap({ trial: true });
+  const taken = await clinic.evaluate(() => {
+    /** @type {(x: number) => Event[]} made beforehand, so that they bear one time */
+    const tap = (clientX) =>
+      ["pointerdown", "click"].map((type) => new PointerEvent(type, { bubbles: true, cancelable: true, detail: 1, clientX, clientY: 600 }));
+    const safe = ".choices button";
+    const taps = [
+      { events: tap(0), on: ["h1", "h1"] },
+      { events: tap(0), on: [safe, safe] },
+      { events: tap(100), on: ["h1", safe] },
+      { events: tap(200), on: [safe, safe] },
+    ];
+    return taps.map(({ events, on }) => events.every((event, i) => document.querySelector(on[i] ?? "")?.dispatchEvent(event)));
+  });
+  assert.deepEqual(taken, [true, false, false, true]);
+  await see(home, ".tally", "Safe: 1");
+});
+
+test("a blank text can be read, and each line keeps its direction", async () => {
+  for (const text of ["\r", "الدواء:\n5 ml syrup x 3"]) await voltmesh("clinic", ["send", "clinic", text, "--wait"]);
+  const page = await fresh("clinic");
+  const [five = 0, three = 0] = await page.locator(".body", { hasText: "syrup" }).evaluate((body) =>
+    ["5", "3"].map((digit) => {
+      const [range, at] = [new Range(), body.textContent.indexOf(digit)];
+      range.setStart(body.firstChild ?? body, at);
+      range.setEnd(body.firstChild ?? body, at + 1);
+      return range.getBoundingClientRect().x;
+    }),
+  );
+  assert.ok(five < three);
+  await readAll(page);
+});
+
+test("a huge text is laid out only on request, and its words in pieces", async () => {
+  const word = "ل".repeat(32_000);
+  await ask("home", "PUT", "conversations");
+  await voltmesh("home", ["send", "home", word, "--wait"]);
+  const page = await open("home", desktop);
+  await writeTo(page, "home");
+  await page.getByRole("button", { name: "Show all of it" }).press("Enter");
+  assert.equal(await page.locator(".body").textContent(), word);
+  assert.equal(await page.locator(".body wbr").count(), 160);
+});

@@ -1,0 +1,73 @@
+// People take turns at one phone.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { browser, goTo, phone, routeOnce, say, see, visit, voltmesh, writeTo } from "./rig.js";
+
+after(() => browser.close());
+
+const [origin = ""] = (await voltmesh("clinic", ["page"])).split("#");
+const linkFor = async (/** @type {string} */ name) => `${origin}#token=${await voltmesh("clinic", ["person", "add", name])}`;
+const [ana, ben] = [await linkFor("ana"), await linkFor("ben")];
+
+async function anasPhone() {
+  const page = await visit(ana, phone);
+  await see(page, "#name", "ana@");
+  return page;
+}
+
+/** @param {import("playwright-core").Page} page */
+async function signOut(page) {
+  await goTo(page, "This node");
+  await page.getByRole("button", { name: "Sign out" }).press("Enter");
+  await see(page, "#unlock");
+}
+
+test("a link that fails shows nobody's mail, and can be tried again", async () => {
+  const page = await anasPhone();
+  await routeOnce(page, "**/v1/status", (route) => route.fulfill({ status: 503, json: { code: "catching_up" } }));
+  await page.goto(ben);
+  await see(page, "#unlock output", "catching up");
+  await page.getByRole("button", { name: "Open" }).click();
+  await see(page, "#name", "ben@");
+  await page.goto("about:blank");
+  await page.goto(`${ana}x`);
+  await see(page, "#unlock output", "not the node's token");
+  await page.reload();
+  await see(page, "#unlock");
+});
+
+test("a link that was signed out does not open from the history", async () => {
+  const page = await anasPhone();
+  await signOut(page);
+  await page.goto(ana);
+  await see(page, "#unlock output", "was signed out");
+  await page.getByLabel("Link or token").fill(ana);
+  await page.getByRole("button", { name: "Open" }).click();
+  await see(page, "#name", "ana@");
+});
+
+test("Back does not lead to the last person's conversations", async () => {
+  const page = await anasPhone();
+  await writeTo(page, "lawyer");
+  await page.goto(ben);
+  await see(page, "#name", "ben@");
+  await page.goBack();
+  await page.waitForFunction(() => location.hash === "");
+  assert.ok(await page.locator("#peer").isHidden());
+});
+
+test("signing out leaves another person's unsent message", async () => {
+  const page = await anasPhone();
+  let down = true;
+  await page.route("**/v1/conversations/home?*", (route) => (down ? route.abort() : route.fallback()));
+  await writeTo(page, "home");
+  await say(page, "Bring insulin");
+  await see(page, ".bubble", "Still sending");
+  await page.goto(ben);
+  await see(page, "#name", "ben@");
+  await signOut(page);
+  down = false;
+  await page.goto(ana);
+  await see(page, "#peers", "Bring insulin", "Delivered");
+});

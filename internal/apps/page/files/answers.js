@@ -1,0 +1,47 @@
+// This node's answers to the questions in a conversation.
+
+/** @import { Entry } from "../types.js" */
+import { drafts } from "./drafts.js";
+import { textOf } from "./words.js";
+
+/** @type {(question: Entry, text: string) => string | undefined} */
+export const choiceIn = ({ ask = [] }, text) =>
+  ask.find((choice) => choice === text.trim()) ?? ask.find((choice) => !choice.localeCompare(text.trim(), "en", { sensitivity: "accent" }));
+
+/**
+ * Returns the ids of a question and its repeats. A repeat replies to the sender's alert, whose id the first question lacks,
+ * so it belongs to the nearest one before it that has the same words.
+ * @param {Entry} question
+ * @param {Entry[]} thread
+ */
+function rollCallOf(question, thread) {
+  const alike = thread.filter(
+    ({ kind, ask, body }) => kind === "received" && ask?.join() === question.ask?.join() && body === question.body,
+  );
+  /** @type {Map<string, string>} by the id of an alert or a question, that of the first question */
+  const firsts = new Map();
+  let nearest = "";
+  for (const { id, reply_to: alert } of alike) {
+    if (!alert) nearest = id;
+    else if (!firsts.has(alert)) {
+      firsts.set(alert, nearest || id);
+      nearest = "";
+    }
+    firsts.set(id, firsts.get(alert ?? "") ?? id);
+  }
+  return alike.map(({ id }) => id).filter((id) => firsts.get(id) === firsts.get(question.id));
+}
+
+/**
+ * Returns the latest answer since a question came, to it or to another asking of it.
+ * @param {Entry} question
+ * @param {Entry[]} thread
+ */
+export function standingAnswer(question, thread) {
+  const ids = rollCallOf(question, thread);
+  const sent = thread
+    .slice(thread.indexOf(question))
+    .filter(({ kind, state, reply_to = "" }) => kind === "sent" && state !== "failed" && ids.includes(reply_to));
+  const unsent = drafts().filter(({ stopped, fields }) => !stopped && ids.includes(fields?.reply_to ?? ""));
+  return [...sent.map(textOf), ...unsent.map(({ text }) => text)].map((text) => choiceIn(question, text)).findLast(Boolean);
+}

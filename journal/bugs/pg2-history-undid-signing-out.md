@@ -1,0 +1,9 @@
+# The history undid signing out (PG2)
+
+**Found by** the tester of the page, in Chromium on real nodes. The link opened again from the history.
+
+**Cause.** A page cannot take an address out of the history.
+
+**Fix.** The browser remembers a short hash of a link that was signed out, and takes it only by pasting. The page also says to clear the history, from which the link can still be copied.
+
+**Test.** `sharing.test.js`.
