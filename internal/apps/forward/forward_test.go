@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,14 +71,52 @@ func TestAcknowledgementsHoldNothingUpAndNeverPassTheServer(t *testing.T) {
 		if acks.Add(1) == 1 {
 			return errors.New("the disk is full")
 		}
-		if acked.Store(int32(cursor)); cursor == backlog {
+		if cursor == backlog {
+			acked.Store(backlog)
 			stop()
 		}
 		return nil
 	}}
 	hook, _ := url.Parse(server.URL)
 	Run(ctx, func(folder.Forward) Node { return node }, t.TempDir(), []folder.Forward{{Name: "hook", Webhook: hook}})
-	if acked.Load() != backlog || acks.Load() > 3 {
+	if acked.Load() != backlog || acks.Load() > 3+backlog/mostUnacked {
 		t.Errorf("%d were acknowledged, in %d calls", acked.Load(), acks.Load())
+	}
+}
+
+func TestASlowAcknowledgementLeavesFewMessagesToRepeat(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Idempotency-Key") == strconv.Itoa(backlog) {
+			stop()
+		}
+	}))
+	defer server.Close()
+	begun, friendsAnswer := make(chan int, backlog), make(chan struct{})
+	node := numbered{ack: func(cursor int) error { begun <- cursor; <-friendsAnswer; return nil }}
+	hook, _ := url.Parse(server.URL)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer close(friendsAnswer)
+	running.Go(func() {
+		Run(ctx, func(folder.Forward) Node { return node }, t.TempDir(), []folder.Forward{{Name: "hook", Webhook: hook}})
+	})
+	// The last message was cut off by the stop.
+	for cursors := []int{0}; ; {
+		select {
+		case cursor := <-begun:
+			cursors = append(cursors, cursor)
+		case <-time.After(20 * time.Second):
+			t.Fatalf("acknowledgements began only at %v", cursors)
+		}
+		reached := 0
+		for _, cursor := range slices.Sorted(slices.Values(cursors)) {
+			if cursor <= reached+mostUnacked {
+				reached = cursor
+			}
+		}
+		if reached >= backlog-1 {
+			return
+		}
 	}
 }

@@ -3,7 +3,6 @@ package folder
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -119,7 +118,7 @@ func ClaimReader(dir, name string) (release func(), _ error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: int64(crc32.ChecksumIEEE([]byte(name))), Len: 1}); err != nil {
+	if err := unix.FcntlFlock(file.Fd(), setLock, byteOf(name, unix.F_WRLCK)); err != nil {
 		file.Close()
 		return nil, fmt.Errorf(`another "inbox" with --ack or --exec is reading as %s, so this one reads none (%w)`, name, err)
 	}
