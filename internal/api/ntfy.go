@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/maphash"
 	"net/http"
 	"strconv"
 	"strings"
@@ -18,12 +19,15 @@ import (
 // keepAlive is ntfy's own pace. Its phone app gives up on a stream that is silent for much longer.
 const keepAlive = 45 * time.Second
 
+var subscriberSeed = maphash.MakeSeed()
+
 // ntfyRoutes are the part of ntfy's API by which its apps subscribe. They are not in docs/openapi.yaml.
 func (s *server) ntfyRoutes() (routes []route) {
+	given := new(bookmarks)
 	for format, handler := range map[string]http.HandlerFunc{
-		"json": s.subscribe(overHTTP("application/x-ndjson; charset=utf-8", func(_ string, event []byte) string { return string(event) + "\n" })),
-		"sse":  s.subscribe(overHTTP("text/event-stream; charset=utf-8", func(kind string, event []byte) string { return fmt.Sprintf("event: %s\ndata: %s\n\n", kind, event) })),
-		"ws":   s.subscribe(overWebSocket),
+		"json": s.subscribe(given, overHTTP("application/x-ndjson; charset=utf-8", func(_ string, event []byte) string { return string(event) + "\n" })),
+		"sse":  s.subscribe(given, overHTTP("text/event-stream; charset=utf-8", func(kind string, event []byte) string { return fmt.Sprintf("event: %s\ndata: %s\n\n", kind, event) })),
+		"ws":   s.subscribe(given, overWebSocket),
 		"auth": s.serve(http.StatusOK, func(*http.Request) (any, error) { return map[string]bool{"success": true}, nil }),
 	} {
 		routes = append(routes, route{http.MethodGet, "/{topics}/" + format, access.Read | access.Person, handler, nil})
@@ -65,9 +69,9 @@ func overWebSocket(w http.ResponseWriter, r *http.Request, flow func(context.Con
 	})
 }
 
-func (s *server) subscribe(carry carrier) http.HandlerFunc {
+func (s *server) subscribe(given *bookmarks, carry carrier) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if sub, err := s.readSubscription(r); err != nil {
+		if sub, err := s.readSubscription(r, given); err != nil {
 			refuse(w, err)
 		} else {
 			carry(w, r, sub.flow)
@@ -75,11 +79,12 @@ func (s *server) subscribe(carry carrier) http.HandlerFunc {
 	}
 }
 
-func (s *server) readSubscription(r *http.Request) (sub *subscription, err error) {
+func (s *server) readSubscription(r *http.Request, given *bookmarks) (sub *subscription, err error) {
 	if err = checkQuery(r, []string{"since", "poll", "scheduled", "person"}); err != nil { // no message is ever scheduled
 		return nil, err
 	}
-	sub = &subscription{names: r.PathValue("topics")}
+	sub = &subscription{names: r.PathValue("topics"), given: given}
+	sub.subscriber = maphash.Comparable(subscriberSeed, [3]string{secretOf(r), r.Form.Get("person"), sub.names})
 	if sub.once, err = boolParameter(r, "poll"); err != nil {
 		return nil, err
 	}
@@ -95,11 +100,18 @@ func (s *server) readSubscription(r *http.Request) (sub *subscription, err error
 			return nil, refusal(http.StatusNotFound, "no_such_call", "there is no topic %.80q: the topics are mail and bulletins", name)
 		}
 	}
+	for _, t := range sub.topics { // once the answer has begun, a refusal would look like no mail
+		if t != nil && sub.once {
+			if _, _, err := t.read(""); err != nil {
+				return nil, err
+			}
+		}
+	}
 	since := r.Form.Get("since")
 	if unix, err := strconv.ParseInt(since, 10, 64); err == nil {
-		sub.notBefore = unix
+		return sub, sub.skipUntil(unix)
 	} else if ago, err := ParseDuration(since); err == nil {
-		sub.notBefore = time.Now().Add(-ago).Unix()
+		return sub, sub.skipUntil(time.Now().Add(-ago).Unix())
 	} else if since != "all" && (since != "" || !sub.once) {
 		return sub, sub.skip(since)
 	}

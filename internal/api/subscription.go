@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
@@ -11,18 +12,40 @@ import (
 
 // A subscription shows a phone what is in the inbox and in force. It acknowledges nothing.
 type subscription struct {
-	names     string
-	topics    [2]*topic // either may be nil
-	once      bool
-	notBefore int64 // in Unix seconds
+	names  string
+	topics [2]*topic // either may be nil
+	once   bool
+
+	given      *bookmarks
+	subscriber uint64 // tells apart tokens, people and sets of topics
 }
 
 type topic struct {
 	growth func() <-chan struct{}
 	read   func(after string) (_ []forward.Notification, cursor string, _ error)
 
-	cursor string
-	unsent []forward.Notification // from before the cursor
+	before, cursor string
+	unsent         []forward.Notification // the last of those between the two
+}
+
+// position is a cursor that passes nothing unsent.
+func (t *topic) position() string {
+	switch {
+	case t == nil:
+		return ""
+	case len(t.unsent) > 0:
+		return t.before
+	}
+	return t.cursor
+}
+
+// advance drops what is unsent, and reads on.
+func (t *topic) advance() error {
+	list, cursor, err := t.read(t.cursor)
+	if err == nil {
+		t.before, t.cursor, t.unsent = t.cursor, cursor, list
+	}
+	return err
 }
 
 func (s *server) bulletinTopic() *topic {
@@ -48,22 +71,57 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 	}}, err
 }
 
-// skip passes what a phone has had or does not want. A topic that lacks the id is given whole, as ntfy does, and the app drops repeats.
-func (s *subscription) skip(since string) error {
+// skipUntil passes what is known to have been here before a Unix time. A notification's own time is that of its sending,
+// which may be long before it came.
+func (s *subscription) skipUntil(unix int64) error {
+	now := time.Now().Unix()
+	isNew := func(n forward.Notification) bool {
+		mark, ok := s.given.find(s.subscriber, n.ID)
+		return now >= unix && (!ok || mark.at >= unix)
+	}
 	for _, t := range s.topics {
-		for cursor := ""; t != nil; {
-			list, next, err := t.read(cursor)
-			if cursor = next; err != nil {
+		for t != nil {
+			if err := t.advance(); err != nil {
 				return err
-			} else if len(list) == 0 {
+			}
+			if i := slices.IndexFunc(t.unsent, isNew); i >= 0 || len(t.unsent) == 0 {
+				t.unsent = t.unsent[max(0, i):]
 				break
 			}
-			for i, n := range list {
+		}
+	}
+	return nil
+}
+
+// resume goes on from a bookmark, and reports whether its cursor is still good.
+func (t *topic) resume(cursor, id string) bool {
+	if t.cursor = cursor; t.advance() != nil {
+		t.cursor = ""
+		return false
+	}
+	t.unsent = t.unsent[slices.IndexFunc(t.unsent, func(n forward.Notification) bool { return n.ID == id })+1:]
+	return true
+}
+
+// skip passes what a phone has had or does not want. With no bookmark, a topic that lacks the id is given whole.
+func (s *subscription) skip(since string) error {
+	mark, marked := s.given.find(s.subscriber, since)
+	for i, t := range s.topics {
+		if t == nil || marked && t.resume(mark.cursors[i], since) {
+			continue
+		}
+		for ahead := *t; ; {
+			if err := ahead.advance(); err != nil {
+				return err
+			} else if len(ahead.unsent) == 0 {
+				break
+			}
+			for i, n := range ahead.unsent {
 				switch since {
 				case "latest":
-					t.cursor, t.unsent = cursor, list[i:]
+					*t, t.unsent = ahead, ahead.unsent[i:]
 				case "", "none", n.ID:
-					t.cursor, t.unsent = cursor, list[i+1:]
+					*t, t.unsent = ahead, ahead.unsent[i+1:]
 				}
 			}
 		}
@@ -82,24 +140,26 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 	beat := time.Tick(keepAlive)
 	for ctx.Err() == nil {
 		var grown [2]<-chan struct{}
-		idle := true
+		var next *topic // in the order of the first time, so that an id means the same to phones that share a token
 		for i, t := range s.topics {
 			if t == nil {
 				continue
 			}
 			grown[i] = t.growth()
-			list, cursor, err := t.read(t.cursor)
-			if err != nil {
+			if len(t.unsent) == 0 && t.advance() != nil {
 				return
 			}
-			for _, n := range append(t.unsent, list...) {
-				if ctx.Err() != nil || n.Time >= s.notBefore && send(n) != nil {
-					return
-				}
+			if len(t.unsent) > 0 && (next == nil || s.given.precedes(s.subscriber, t.unsent[0].ID, next.unsent[0].ID)) {
+				next = t
 			}
-			t.cursor, t.unsent, idle = cursor, nil, idle && len(list) == 0
 		}
-		if !idle {
+		if next != nil {
+			n := next.unsent[0]
+			next.unsent = next.unsent[1:]
+			s.given.add(bookmark{s.subscriber, n.ID, [2]string{s.topics[0].position(), s.topics[1].position()}, time.Now().Unix()})
+			if send(n) != nil {
+				return
+			}
 			continue
 		} else if s.once {
 			return

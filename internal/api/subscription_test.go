@@ -1,0 +1,57 @@
+package api
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/apps/forward"
+)
+
+// pollOf polls two topics. Each letter is a notification that was sent before 1970, and a cursor lists those that were read.
+func pollOf(t *testing.T, sub subscription, bulletins, inbox string, skip func(*subscription) error) (got string) {
+	for i, all := range []string{bulletins, inbox} {
+		sub.topics[i] = &topic{growth: func() <-chan struct{} { return nil }, read: func(after string) (list []forward.Notification, _ string, _ error) {
+			for id := range strings.SplitSeq(all, "") {
+				if !strings.Contains(after, id) && (i == 0 || list == nil) {
+					list, after = append(list, forward.Notification{ID: id, Time: -12}), after+id
+				}
+			}
+			return list, after, nil
+		}}
+	}
+	if err := skip(&sub); err != nil {
+		t.Fatal(err)
+	}
+	sub.once = true
+	sub.flow(t.Context(), func(n forward.Notification) error { got += n.ID; return nil })
+	return got
+}
+
+func TestAStreamSkipsNothingThatCameLateAndRepeatsNoTopic(t *testing.T) {
+	given := new(bookmarks)
+	lastHour := func(s *subscription) error { return s.skipUntil(time.Now().Unix() - 3600) }
+	if got := pollOf(t, subscription{given: given}, "", "ac", lastHour); got != "ac" {
+		t.Errorf("of mail that had waited, a poll for the last hour got %q", got)
+	}
+	for _, step := range []struct {
+		phone                         uint64
+		bulletins, inbox, since, want string
+	}{
+		{0, "", "abcd", "c", "bd"},
+		{0, "XY", "abcd", "d", "XY"},
+		{1, "XY", "abcd", "unknown", "XYabcd"},
+		{0, "XY", "abcd", "Y", ""},
+		{1, "XY", "abcd", "X", "Yabcd"},
+		{1, "XY", "abcd", "b", "cd"},
+		{1, "XY", "abcd", "d", ""},
+		{0, "XY", "abcd", "unknown", "abcdXY"},
+		{0, "XY", "abcd", "d", "XY"},
+		{2, "XY", "abcd", "c", "XYd"},
+	} {
+		sub := subscription{given: given, subscriber: step.phone}
+		if got := pollOf(t, sub, step.bulletins, step.inbox, func(s *subscription) error { return s.skip(step.since) }); got != step.want {
+			t.Errorf("%+v: got %q", step, got)
+		}
+	}
+}
