@@ -7,7 +7,9 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/outbox"
 )
 
 // The names of a long list are written a step at a time, and count for nothing until the alert is accepted with the last
@@ -22,7 +24,7 @@ type draft struct {
 	parts    [][]byte
 	written  []mark.Mark // the first of those
 	cost     int         // of the written
-	steps    stepper
+	steps    maillog.Stepper
 }
 
 var (
@@ -54,14 +56,14 @@ func (s *Sender) advanceDrafts(now time.Duration) {
 	})
 	for len(s.drafts) > 0 {
 		d := s.drafts[0]
-		step := d.steps.next(now, s.log)
+		step := d.steps.Next(now, s.log, alertStep, outbox.MaxBacklog/2)
 		if step == 0 {
 			return
 		}
 		for end := d.cost + step; d.cost < end && len(d.written) < len(d.parts); {
 			part := d.parts[len(d.written)]
-			d.steps.last = s.log.Append(now, part).Mark
-			d.written, d.cost, s.live = append(d.written, d.steps.last), d.cost+cost(part), s.live+cost(part)
+			d.steps.Last = s.log.Append(now, part).Mark
+			d.written, d.cost, s.live = append(d.written, d.steps.Last), d.cost+cost(part), s.live+cost(part)
 		}
 		if len(d.written) == len(d.parts) {
 			s.finishDrafts(now, 1)

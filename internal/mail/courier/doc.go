@@ -17,7 +17,7 @@
 //  2. It offers that to its named couriers, to friends with an earlier pouch, and to linked friends until four have it.
 //  3. Once one wants it, the letters count as having left, in the era that the sender knows. The pouch goes when a friend
 //     has the note of that, and of the courier.
-//  4. The courier syncs it in its own log, in place of any earlier one. It hands it on to the couriers that it names itself,
+//  4. The courier syncs it in its own log (stack.go), in place of any earlier one. It hands it on to the couriers that it names itself,
 //     who hand it on no further.
 //  5. The courier sends nothing until its roster lists the name. It then brings the pouch, and says how old that is.
 //  6. The destination makes the requests that the sender would: see carry.go in package inbox.

@@ -109,11 +109,35 @@ func (s *sender) forgetSettled(e *errand) {
 
 func (s *sender) replay(record maillog.Record) {
 	s.replayed = append(s.replayed, maillog.Record{Mark: record.Mark, Data: bytes.Clone(record.Data)})
+	if len(s.replayed) >= 2*s.sifted+1024 {
+		s.sift()
+	}
+}
+
+// sift sorts what was replayed, and drops the stages of settled letters and all but a name's latest holders. The log may have
+// far more of those than fit in memory.
+func (s *sender) sift() {
+	slices.SortStableFunc(s.replayed, func(a, b maillog.Record) int { return s.log.Key(a.Mark).Compare(s.log.Key(b.Mark)) })
+	latest := map[identity.Name]mark.Mark{}
+	for _, record := range s.replayed {
+		if record.Data[0] != kindStage {
+			latest[identity.ReadName(wire.NewReader(record.Data[1:]))] = record.Mark
+		}
+	}
+	s.replayed = slices.DeleteFunc(s.replayed, func(record maillog.Record) bool {
+		r := wire.NewReader(record.Data[1:])
+		if record.Data[0] != kindStage {
+			return latest[identity.ReadName(r)] != record.Mark
+		}
+		r.Byte()
+		return s.hatch.HasOutcome(mark.Read(r, mark.Mark{}))
+	})
+	s.sifted = len(s.replayed)
 }
 
 // open takes a letter that has asked for couriers to be carried, if the note of that may be lost.
 func (s *sender) open(now time.Duration) {
-	slices.SortStableFunc(s.replayed, func(a, b maillog.Record) int { return s.log.Key(a.Mark).Compare(s.log.Key(b.Mark)) })
+	s.sift()
 	for _, record := range s.replayed {
 		if record.Data[0] != kindStage {
 			s.openHolders(record)

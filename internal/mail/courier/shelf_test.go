@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/logtest"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/mesh/post"
@@ -211,9 +212,34 @@ func TestAPouchCrossesAWayThatLosesRepeatsAndReorders(t *testing.T) {
 
 type bucket []byte
 
-func (*bucket) wants(time.Duration, *label) status { return goOn }
+func (*bucket) wants(time.Duration, *parcel) status { return goOn }
 
 func (b *bucket) receive(_ time.Duration, p *parcel) (status, mark.Mark) {
 	*b = p.data
 	return accepted, mark.Mark{}
+}
+
+func TestALongPouchIsWrittenAsFastAsFriendsCopyIt(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	for _, friend := range d.Friends {
+		friend.Dark = true
+	}
+	d.answers(goOn, "a", pouchOf("a", "x", 1), 200_000, 0)
+	if bytes, _ := d.Log.Copier.Backlog(d.Now); bytes > 2*sheetSize {
+		t.Errorf("other mail waits for %d bytes", bytes)
+	}
+	d.answers(accepted, "a", pouchOf("a", "x", 2), 0, 0)
+	if s := &d.service.shelf; s.total != 0 || len(s.sheets)+len(s.waiting)+len(s.used) != 0 {
+		t.Errorf("a pouch that was withdrawn meanwhile leaves %+v", s)
+	}
+}
+
+func TestAStartHoldsFewDeadNotesInMemory(t *testing.T) {
+	s := &newDepot(t, mail.Friends).service.sender
+	for i := range uint64(10_000) {
+		s.replay(maillog.Record{Mark: mark.Mark{Place: i + 1, Boot: 1}, Data: []byte{kindHolders, 1, 'x', 0}})
+	}
+	if len(s.replayed) > 2000 {
+		t.Error(len(s.replayed))
+	}
 }

@@ -25,9 +25,17 @@ const (
 // A receiver is the part that a parcel is for.
 type receiver interface {
 	// wants returns goOn, or accepted if it has the parcel already, or declines.
-	wants(now time.Duration, l *label) status
+	wants(now time.Duration, p *parcel) status
 	// receive returns accepted, or declines. The giver hears of that once the record is Confirmed, if there is one.
 	receive(now time.Duration, p *parcel) (status, mark.Mark)
+}
+
+// A preparer is a receiver that may need time for a whole parcel, which it has wanted, before it receives that.
+type preparer interface {
+	// prepare is called until it is ready.
+	prepare(now time.Duration, p *parcel) (ready bool)
+	// abandon lets go of whatever receive has not taken over.
+	abandon(p *parcel)
 }
 
 // A parcel is one that a peer gives.
@@ -37,6 +45,7 @@ type parcel struct {
 	hops     int
 	sealedAt time.Duration
 	data     []byte
+	sheets   []mark.Mark // see stack.go
 }
 
 type intake struct {
@@ -58,6 +67,7 @@ type taker struct {
 
 	from    map[identity.Name]*intake
 	due     timers.Heap[*intake]
+	whole   []*intake // and wanted, but not yet received
 	syncing []*intake
 	bytes   int
 }
@@ -78,7 +88,7 @@ func (t *taker) hear(now, cameAt time.Duration, d *post.Datagram, m *message) {
 			in.missing++
 		}
 	}
-	if in.receiver != nil && in.missing == in.pieces() {
+	if in.receiver != nil && in.missing == in.pieces() && !slices.Contains(t.whole, in) {
 		t.complete(now, in)
 	}
 	t.due.Set(in, now+intakeLife)
@@ -91,7 +101,7 @@ func (t *taker) begin(now time.Duration, serial uint32, p parcel) *intake {
 	}
 	in, r := &intake{parcel: p, serial: serial, status: never}, t.receiverOf(p.peer, &p.label)
 	if t.from[p.peer] = in; r != nil && p.hops <= relay.HopLimit {
-		in.status = r.wants(now, &p.label)
+		in.status = r.wants(now, &p)
 	}
 	if in.status == goOn && t.bytes+p.size+parcelOverhead > maxIntake {
 		in.status = notNow
@@ -104,16 +114,30 @@ func (t *taker) begin(now time.Duration, serial uint32, p parcel) *intake {
 
 // complete asks again, as others may have taken the room.
 func (t *taker) complete(now time.Duration, in *intake) {
-	if in.status = in.receiver.wants(now, &in.label); in.status == goOn {
-		in.sealedAt = in.timing.sealedAt()
-		in.status, in.record = in.receiver.receive(now, &in.parcel)
-	}
-	if t.free(in); !in.record.None() {
-		t.syncing = append(t.syncing, in)
+	in.sealedAt = in.timing.sealedAt()
+	if in.status = in.receiver.wants(now, &in.parcel); in.status != goOn {
+		t.free(in)
+	} else if !t.handOver(now, in) {
+		t.whole = append(t.whole, in)
 	}
 }
 
+// handOver reports whether the receiver has had the parcel.
+func (t *taker) handOver(now time.Duration, in *intake) bool {
+	if r, is := in.receiver.(preparer); is && !r.prepare(now, &in.parcel) {
+		return false
+	}
+	in.status, in.record = in.receiver.receive(now, &in.parcel)
+	if t.free(in); !in.record.None() {
+		t.syncing = append(t.syncing, in)
+	}
+	return true
+}
+
 func (t *taker) free(in *intake) {
+	if r, is := in.receiver.(preparer); is {
+		r.abandon(&in.parcel)
+	}
 	if in.receiver != nil {
 		in.receiver, in.data, in.has, t.bytes = nil, nil, nil, t.bytes-in.size-parcelOverhead
 	}
@@ -137,6 +161,7 @@ func (t *taker) advance(now time.Duration) (next time.Duration) {
 	for t.due.Next() <= now {
 		t.end(t.due.Pop())
 	}
+	t.whole = slices.DeleteFunc(t.whole, func(in *intake) bool { return in.receiver == nil || t.handOver(now, in) })
 	t.syncing = slices.DeleteFunc(t.syncing, func(in *intake) bool {
 		if t.log.Reached(maillog.Confirmed, in.record) {
 			in.record = mark.Mark{}
