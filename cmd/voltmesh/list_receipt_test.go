@@ -197,3 +197,19 @@ func TestARefusalOf891f273CountsAndOldReceiptsGo(t *testing.T) {
 		t.Errorf("the node has %q, and the folder %q", w.alerts, got)
 	}
 }
+
+func TestARunThatIsFinishedWithItsKeyLeavesNoFile(t *testing.T) {
+	quiet(t)
+	dir, c := t.TempDir(), client.New("node", "token")
+	c.HTTP.Transport = &listNode{listWorld: &listWorld{}}
+	run, err := beginRun(t.Context(), c, dir, "home\n", nil, mail.Fields{})
+	check(t, err)
+	check(t, sendToList(t.Context(), c, dir, "home\n", nil, client.SendOptions{IdempotencyKey: run.key}, false, func() {
+		if !exists(run.path) {
+			t.Error("an interrupt could still end it with no key left")
+		}
+	}))
+	if exists(run.path) {
+		t.Error("the next run would send nothing")
+	}
+}

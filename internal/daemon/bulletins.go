@@ -34,6 +34,7 @@ const (
 type bulletins struct {
 	saved   []byte // by the boot before
 	unread  error  // why the file has not been read, so that it may not be written
+	standIn standIn
 	run     uint64
 	permits []identity.Permit
 	growth  growth
@@ -60,6 +61,7 @@ func (d *daemon) bulletinsFile() folder.Small {
 func (d *daemon) readBulletins() {
 	d.bulletins = bulletins{run: rand.Uint64(), permits: d.readPermits(), unsaved: make(chan struct{}, 1), saving: new(sync.Mutex)}
 	d.bulletins.saved, d.bulletins.unread = d.bulletinsFile().Read(context.Background())
+	d.bulletins.standIn.early, _ = d.readStandIn() // it is read again once the store is open
 }
 
 // readBulletinsAgain adds the file to the board, if that is still to be done.
@@ -108,7 +110,9 @@ func (d *daemon) savedBulletins() []byte {
 func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 	board := d.core.Bulletins()
 	board.Run = d.bulletins.run
+	board.Load(now, time.Now(), d.bulletins.standIn.early)
 	board.Load(now, time.Now(), saved)
+	d.bulletins.standIn.early = nil
 	d.permit(now, d.bulletins.permits)
 	board.Changed = d.bulletins.changed
 }
@@ -119,6 +123,7 @@ func (d *daemon) saveBulletins() error {
 	if err := d.readBulletinsAgain(); err != nil {
 		return err
 	}
+	mayStandIn := d.takeStandIn()
 	d.mu.Lock()
 	saved := d.savedBulletins()
 	if markSafe := d.bulletins.markSafe; markSafe != nil && !d.halted.Load() { // else it is the next boot's
@@ -129,6 +134,9 @@ func (d *daemon) saveBulletins() error {
 	err := d.bulletinsFile().Save(context.Background(), saved)
 	if err == nil {
 		d.bulletinsFile().Reserve(context.Background()) // or else after the next save
+	}
+	if mayStandIn {
+		err = d.keepStandIn(saved, err)
 	}
 	return err
 }
@@ -145,6 +153,10 @@ func (d *daemon) watchBulletins(ctx context.Context) {
 		set := (now.Round(0).Sub(since) - now.Sub(since)).Abs() > clockCheck
 		if set {
 			since = now
+		}
+		if d.bulletins.saving.TryLock() {
+			d.takeStandIn()
+			d.bulletins.saving.Unlock()
 		}
 		d.locked(func() {
 			if d.bulletins.unread != nil || set && d.core.Bulletins().Timed() {

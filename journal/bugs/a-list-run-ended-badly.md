@@ -6,4 +6,4 @@
 
 **Fix.** Such a run removes its file, and ignores Ctrl-C from then on. A refused name is printed after 30 s, with the reason.
 
-**Test.** Those scripts.
+**Test.** `TestARunThatIsFinishedWithItsKeyLeavesNoFile`, and those scripts.

@@ -31,11 +31,11 @@ func OfMessage(m client.Message) Item {
 // OfBulletin makes an item, which is urgent.
 func OfBulletin(b bulletin.Bulletin) Item {
 	item := OfMessage(client.Message{ID: b.ID, From: string(b.From), Body: b.Body, Urgent: true, AgeS: b.Age.Seconds()})
-	item.Kind = "bulletin"
+	item.Kind, item.Text = "bulletin", strings.ToValidUTF8(string(b.Body), "\uFFFD") // one wrong byte must not hide a warning
 	return item
 }
 
-func (i Item) isText() bool { return len(i.Text) == len(i.Body) }
+func (i Item) isText() bool { return i.Kind == "bulletin" || len(i.Text) == len(i.Body) }
 
 func (i Item) sentAt() time.Time {
 	return time.Now().Add(-time.Duration(i.AgeS * float64(time.Second)))

@@ -64,3 +64,9 @@ func TestAnAlertThatHasLostItsNamesIsFinishedByARepeat(t *testing.T) {
 		t.Errorf("it has %d names, %v, and %s left, %v", len(after.Recipients.All()), after.Counts, after.Left, err)
 	}
 }
+
+func TestAnAlertCountsTheNamesThatItHasLost(t *testing.T) {
+	if _, a, state := withoutItsFirstNames(t); state.Lost != len(a.Names)-len(state.Recipients.All()) {
+		t.Error(state.Lost)
+	}
+}

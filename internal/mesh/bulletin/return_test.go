@@ -62,8 +62,8 @@ func TestACursorKeepsAllThatWereInForceThroughALostDisk(t *testing.T) {
 	}
 }
 
-func TestABulletinThatNoPageCanShowIsRefused(t *testing.T) {
-	if _, err := office(t, "office").Send(0, noon, hour("caf\xe9")); err != ErrBadOffer {
+func TestABulletinNeedNotBeUTF8(t *testing.T) {
+	if _, err := office(t, "office").Send(0, noon, hour("caf\xe9")); err != nil {
 		t.Error(err)
 	}
 }
@@ -75,4 +75,29 @@ func TestAFileWithNoRunsIsLoaded(t *testing.T) {
 	saved = sender.senders[0].entries[0].append(age{}.append(saved))
 	home.Load(0, noon, binary.BigEndian.AppendUint64(saved, hash(saved)))
 	expect(t, home, 0, "leave")
+}
+
+func TestARestartDoesNotRenewTheRate(t *testing.T) {
+	sender, restarted := office(t, "office"), board("office")
+	for i := range Burst {
+		send(t, sender, 0, hour(fmt.Sprint(i)))
+	}
+	restarted.Load(0, noon.Add(Gap), sender.Save(0, noon))
+	send(t, restarted, 0, hour("a minute has passed"))
+	if _, err := restarted.Send(0, noon, hour("too soon")); err != TooSoon(Gap) {
+		t.Error(err)
+	}
+}
+
+func TestARestoredSenderLearnsItsNumbersFromAFriend(t *testing.T) {
+	sender, home, restored := office(t, "office"), board("home"), office(t, "office")
+	send(t, sender, 0, hour("stay"))
+	meet(t, 0, sender, home)
+	before := restored.MayLackOwn()
+	if meet(t, 0, restored, home); !before || restored.MayLackOwn() {
+		t.Fatal(before, restored.MayLackOwn())
+	}
+	restored.Send(0, noon.Add(-24*time.Hour), hour("leave"))
+	meet(t, 0, restored, home)
+	expect(t, home, 0, "stay", "leave")
 }

@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 // withRuns begins all files but those of format 4.
 const withRuns = "runs"
 
-// Save encodes the board for the next boot: the runs that it has met, the time of day, each permit with its bulletins and their ages, and a sum.
+// Save encodes the board for the next boot: the runs that it has met, what it has spent of its rate, the time of day, each permit with its bulletins and their ages, and a sum.
 func (b *Board) Save(now time.Duration, wall time.Time) []byte {
-	saved := binary.BigEndian.AppendUint64(b.appendRuns([]byte(withRuns)), uint64(wall.UnixMilli()))
+	saved := wire.AppendMillis(b.appendRuns([]byte(withRuns)), max(0, time.Duration(b.sent)-now))
+	saved = binary.BigEndian.AppendUint64(saved, uint64(wall.UnixMilli()))
 	for _, s := range b.senders {
 		saved = append(s.permit.Append(saved), byte(len(s.entries)))
 		for _, e := range s.entries {
@@ -33,13 +35,16 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 		return
 	}
 	saved, hasRuns := bytes.CutPrefix(saved[:end], []byte(withRuns))
-	in, off := wire.NewReader(saved), time.Duration(0)
+	in := wire.NewReader(saved)
+	var off, spent time.Duration
 	if hasRuns {
 		b.readRuns(in)
+		spent = min(wire.Millis(in), Burst*Gap)
 	}
 	if then := time.UnixMilli(int64(in.Uint64())); wire.Plausible(then) && wire.Plausible(wall) {
 		off = max(0, wall.Sub(then))
 	}
+	b.sent = max(b.sent, relay.Bucket(now+spent-off))
 	for in.Len() > 0 {
 		permit := identity.ReadPermit(in)
 		if b.Permit(now, permit) != nil {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -25,7 +24,7 @@ const signingPurpose = "voltmesh bulletin 1"
 // Refusals.
 var (
 	ErrNotAllowed = errors.New(`this node may not send bulletins: at the authority run "voltmesh network allow NAME --bulletins", and announce what it prints`)
-	ErrBadOffer   = fmt.Errorf("a bulletin is UTF-8 text and not blank, has up to %d bytes, and lasts from 1 s to 7 days", MaxBody)
+	ErrBadOffer   = fmt.Errorf("a bulletin is not blank, has up to %d bytes, and lasts from 1 s to 7 days", MaxBody)
 	ErrNoSuch     = errors.New("this node has sent no such bulletin, or has since replaced or withdrawn it")
 	ErrKeyReused  = errors.New("that key is of another bulletin, or of one that has been replaced or withdrawn")
 	ErrTooMany    = fmt.Errorf("nodes remember a name's last %d bulletins, and the oldest is still in force", Kept)
@@ -48,7 +47,7 @@ type Offer struct {
 
 // Send signs a bulletin and starts it on its way. It keeps the body.
 func (b *Board) Send(now time.Duration, wall time.Time, o Offer) (id string, _ error) {
-	if len(bytes.TrimSpace(o.Body)) == 0 || !utf8.Valid(o.Body) || len(o.Body) > MaxBody || o.Lifetime != 0 && o.Lifetime < LeastLifetime || o.Lifetime > MostLifetime {
+	if len(bytes.TrimSpace(o.Body)) == 0 || len(o.Body) > MaxBody || o.Lifetime != 0 && o.Lifetime < LeastLifetime || o.Lifetime > MostLifetime {
 		return "", ErrBadOffer
 	}
 	return b.issue(now, wall, o)

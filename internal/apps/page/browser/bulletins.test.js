@@ -47,5 +47,8 @@ test("a bulletin rings once, outlasts a restart, and can be replaced and withdra
   await home.getByRole("button", { name: "I have read it" }).scrollIntoViewIfNeeded();
   await voltmesh("office", ["bulletin", "Leave now"]);
   assert.ok(((await home.getByText("Leave now").boundingBox())?.y ?? -1) > 0, "a new bulletin is out of sight");
+
+  await voltmesh("office", ["bulletin"], Buffer.from("Go to the café", "latin1"));
+  await see(home, "#bulletins", "Go to the caf");
   assert.deepEqual(complaints, []);
 });

@@ -14,6 +14,15 @@ const most = 1000;
 /** @type {(Bulletin & { at: string, until: string })[]} the newest first */
 let inForce = [];
 
+/**
+ * Replaces the bytes that are not UTF-8, as one of those must not hide a warning.
+ * @param {Bulletin} bulletin
+ */
+function asText(bulletin) {
+  const words = new TextDecoder().decode(Uint8Array.from(atob(bulletin.body), (byte) => byte.charCodeAt(0)));
+  return { ...bulletin, body: btoa(String.fromCharCode(...new TextEncoder().encode(words))) };
+}
+
 /** @returns {string[]} */
 const readHere = () => JSON.parse(localStorage.getItem("read bulletins") ?? "[]");
 
@@ -73,7 +82,7 @@ export async function followBulletins(meanwhile) {
       /** @type {BulletinPage} */
       const page = await call("GET", "bulletins");
       const after = (/** @type {number} */ seconds) => new Date(Date.now() + 1000 * seconds).toISOString();
-      inForce = page.bulletins.map((each) => ({ ...each, at: after(-each.age_s), until: after(each.left_s) })).reverse();
+      inForce = page.bulletins.map((each) => ({ ...asText(each), at: after(-each.age_s), until: after(each.left_s) })).reverse();
       cursor = page.cursor;
       part("bulletin").hidden = !page.may_send;
       const fresh = inForce.find(({ id }) => !rung.has(id) && !readHere().includes(id));

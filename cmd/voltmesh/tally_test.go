@@ -1,0 +1,25 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestRollCallsThatReplyToOneThingKeepTheirAnswersApart(t *testing.T) {
+	t.Parallel()
+	office, home := senderAndHome(t)
+	home.start()
+	list := filepath.Join(t.TempDir(), "homes.txt")
+	check(t, os.WriteFile(list, []byte("home\n"), 0o600))
+	ask := func(question string) (id string) {
+		return strings.Fields(office.do("send", "--to-list", list, question, "--ask", "Yes,No", "--reply-to", "storm", "--wait"))[1]
+	}
+	water, safe := ask("have you water?"), ask("are you safe?")
+	home.do("send", "office", "--reply-to", safe, "No", "--wait")
+	home.do("send", "office", "--reply-to", water, "Yes", "--wait")
+	if got := office.do("tally"); got != "home\tNo" {
+		t.Errorf("the tally is %q", got)
+	}
+}
