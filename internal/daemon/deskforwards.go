@@ -3,16 +3,20 @@ package daemon
 import (
 	"errors"
 
+	"harborline.example/voltmesh/internal/apps/forward"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
 
-// Bulletins stops for a person who has left. While the mail is closed that is not known, and warnings do not wait for it.
+// Bulletins stops for a forward that is revoked, or whose person has left. While the mail is closed that is not known, and warnings do not wait for it.
 func (d forwarded) Bulletins(after string) (bulletin.Page, error) {
 	if _, err := d.desk(); errors.Is(err, mail.ErrNoSuchPerson) {
 		return bulletin.Page{}, err
+	}
+	if d.passes.register.Revoked(d.settings.Pass()) {
+		return bulletin.Page{}, forward.ErrRevoked
 	}
 	return d.daemon.Bulletins(after)
 }
@@ -27,7 +31,7 @@ func (d desk) forwardsOf() (hers []readers.Forward) {
 		all = d.latest.Load().Forwards
 	}
 	for _, one := range all {
-		if d.isServedBy(one) {
+		if d.isServedBy(one) && !d.passes.register.Revoked(one.Pass()) {
 			hers = append(hers, readers.Forward{Name: one.Name, Notifies: one.Ntfy != nil})
 		}
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** With no person listed, the owner's acknowledgement freed the whole inbox up to its cursor. Nothing showed a tray that no person had.
 
-**Fix.** Clients free entry by entry. When the log opens, mail of an unlisted tray goes to the owner. A cursor may have passed it while it was hers, so it is shown once before it can be freed.
+**Fix.** Clients free entry by entry. When the log opens, mail of an unlisted tray goes to the owner. A cursor may have passed it while it was hers, so only a position of the log's present term counts for it. The first fix showed it once, to whoever read first. Two later testers (models) lost it with that: by a mere look, a failing webhook or a second reader (`a_look_at_the_inbox_frees_a_persons_returned_mail`, `adopted_mail_goes_to_one_reader_only`).
 
-**Test.** `TestAPersonsMailThatComesBackLateCanBeRead`.
+**Test.** `TestAPersonsMailThatComesBackLateCanBeRead` and `TestEachReaderGetsAPersonsReturnedMailOnce`.
 
-**Cost and what is left.** Of several readers whose cursors had passed such a letter, only the first to read gets it. If another still holds it, a restart shows it once more.
+**Cost and what is left.** Such a letter is marked `recovered`. If one reader still holds it at a further catch-up, the others get it again.

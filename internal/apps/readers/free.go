@@ -100,24 +100,37 @@ func (r Readers) Release(now time.Duration, before string, entries map[mail.Entr
 	r.change(now, holders, nil, nil, func(e mail.Entry) bool { return !entries[e] }, done)
 }
 
-// allStored is a note that says that Default has a note if it is a reader. Format 4 gave it none while it was alone.
-// No reader has this name.
-var allStored = Readers{prefix: "/"}.note(reader{})
+// No reader has the names of these notes.
+var (
+	// allStored says that Default has a note if it is a reader. Format 4 gave it none while it was alone.
+	allStored = Readers{prefix: "//"}.note(reader{})
+	// othersFirst is format 4's word that only people's mail has been freed.
+	othersFirst = Readers{prefix: "/"}.note(reader{})
+)
 
-func (r Readers) upgraded(now time.Duration) bool {
-	notes, err := r.box.PinnedNotes(now, allStored.Key)
+func (r Readers) noted(now time.Duration, note mail.Note) bool {
+	notes, err := r.box.PinnedNotes(now, note.Key)
 	return err != nil || len(notes) > 0
+}
+
+// impliesDefault reports whether a tray with no stored reader may have had Default under format 4.
+func (r Readers) impliesDefault(now time.Duration) bool {
+	return r.box.HasFreed() && !r.noted(now, allStored) && (r.prefix != "" || !r.noted(now, othersFirst))
 }
 
 // Upgrade must come before any mail is freed, since that is format 4's only sign of Default.
 func (r Readers) Upgrade(now time.Duration) {
-	if r.upgraded(now) {
+	if r.noted(now, allStored) {
 		return
 	}
-	own, notes := Of(r.box), []mail.Note{allStored}
-	all, _ := own.load(now)
-	if unnamed := all.find(Default); unnamed != nil {
-		notes = []mail.Note{own.note(*unnamed), allStored}
+	var notes []mail.Note
+	people, _ := r.box.People().All(now)
+	for _, person := range append(people, mail.Person{Tray: mail.OwnTray}) {
+		hers := OfTray(r.box, person.Tray)
+		all, _ := hers.load(now)
+		if unnamed := all.find(Default); unnamed != nil {
+			notes = append(notes, hers.note(*unnamed))
+		}
 	}
-	r.box.ChangeNotes(now, nil, notes, func(error) {}) // a log that takes no note frees no mail either
+	r.box.ChangeNotes(now, nil, append(notes, allStored), func(error) {}) // a log that takes no note frees no mail either
 }

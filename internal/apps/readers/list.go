@@ -53,13 +53,16 @@ func (r Readers) load(now time.Duration) (all list, _ error) {
 		if name = name[len(r.prefix):]; strings.Contains(name, "/") {
 			continue
 		}
+		if notifies && slices.Contains(r.needs.Forwards, Forward{Name: identity.Name(name)}) { // it now takes whole messages, and has had none
+			cursor = ""
+		}
 		if same := all.find(identity.Name(name)); same == nil {
 			all = append(all, reader{identity.Name(name), cursor, notifies})
 		} else if same.cursor, err = r.tray.Join(now, same.cursor, cursor); err != nil { // it has moved on two branches
 			return nil, err
 		}
 	}
-	if len(all) == 0 && r.prefix == "" && r.box.HasFreed() && !r.upgraded(now) {
+	if len(all) == 0 && r.impliesDefault(now) {
 		all = list{{name: Default}}
 	}
 	return all, err

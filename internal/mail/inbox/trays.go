@@ -5,7 +5,6 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -32,36 +31,19 @@ type fill struct {
 type trays struct {
 	fills    map[mail.Tray]fill
 	personal int // bytes
-	// unshown are the adopted entries that no read has listed. A cursor may have passed them while they were another's.
-	unshown map[*verdict]bool
 }
 
 // Adopt follows Open. For this opening, it moves the entries of each person who is not listed to the node's own mail.
 func (in *Inbox) Adopt(listed map[mail.Tray]bool) {
-	in.trays.unshown = map[*verdict]bool{}
 	for n := range in.entries {
+		in.entries[n].Relisted = map[mark.Mark]bool{}
 		for _, v := range in.entries[n].Items {
 			if v.tray.Personal() && !listed[v.tray] {
 				in.trays.count(in.Name, v, -1)
-				v.tray, in.trays.unshown[v] = mail.OwnTray, true
+				v.tray, in.entries[n].Relisted[v.Key] = mail.OwnTray, true
 			}
 		}
 	}
-}
-
-// showSkipped shows the unshown entries that a cursor has passed, and reports whether there is room for more.
-func (in *Inbox) showSkipped(tray mail.Tray, c *feed.Cursor, show func(series int, v *verdict) bool) bool {
-	if tray != mail.OwnTray || len(in.trays.unshown) == 0 {
-		return true
-	}
-	for n := range in.entries {
-		for _, v := range in.entries[n].Items {
-			if in.trays.unshown[v] && c[n].Passed(in.log, &v.Item) && !show(n, v) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 func (t *trays) count(self identity.Name, v *verdict, sign int) {
@@ -152,8 +134,10 @@ func (in *Inbox) Stamp(tray mail.Tray) Stamp {
 	return Stamp{in, f}
 }
 
-// HasPersonal reports whether some person has unread mail.
-func (in *Inbox) HasPersonal() bool { return in.trays.personal > 0 }
+// HasPersonal reports whether some unread mail is a person's, or was.
+func (in *Inbox) HasPersonal() bool {
+	return in.trays.personal+len(in.entries[others].Relisted)+len(in.entries[own].Relisted) > 0
+}
 
 // DescribeTray gives the inbox's part of a status, for any tray but the node's own.
 func (in *Inbox) DescribeTray(tray mail.Tray) mail.TrayStatus {
