@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/directory"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/mesh/relay"
 )
@@ -23,7 +24,9 @@ type LinkHost interface {
 // NewBare takes a seed that is new at every boot, and is not that of the Node.
 func NewBare(self identity.Self, random identity.Seed, host LinkHost) *Bare {
 	self.Notices = identity.NewNotices(self.Authority)
-	b := &Bare{Node{self: self, relay: relay.New(self, random, bareJunction{host})}}
+	b := &Bare{Node{self: self}}
+	b.n.relay = relay.New(self, random, bareJunction{host, (*junction)(&b.n)})
+	b.n.wayside = directory.NewWayside(b.n.relay)
 	b.n.relay.Links.Self = link.Storeless
 	b.n.useMachine(host)
 	b.n.startBulletins()
@@ -60,9 +63,15 @@ func (b *Bare) Status() Status {
 }
 
 // bareJunction drops what is for this node. Its senders try again.
-type bareJunction struct{ LinkHost }
+type bareJunction struct {
+	LinkHost
+	whole *junction
+}
 
-func (bareJunction) Seen(time.Duration, *link.Link, *relay.Packet)       {}
+func (j bareJunction) Seen(now time.Duration, from *link.Link, p *relay.Packet) {
+	j.whole.Seen(now, from, p)
+}
+
 func (bareJunction) Arrived(time.Duration, *relay.Packet)                {}
 func (bareJunction) Delayed(time.Duration, *relay.Packet, time.Duration) {}
 

@@ -3,7 +3,7 @@ package directory
 // Cause says what a packet's payload is for.
 func Cause(payload []byte) string {
 	switch m, _ := parseMessage(payload); m.verb {
-	case verbHello, verbHeard, verbShort, verbNewTerm:
+	case verbHello, verbHeard, verbShort, verbNewTerm, verbHail:
 		return "directory: hello"
 	case verbNews:
 		return "directory: news"

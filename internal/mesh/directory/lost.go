@@ -28,21 +28,27 @@ type losses struct {
 }
 
 // wayBack is the slot of the friend that a field lately receded from first, or -1. Later ones only lost an echo.
-func (d *Directory) wayBack(now time.Duration, id wire.ID) int {
-	for _, l := range d.losses.ring {
-		if friend := d.relay.Links.At(l.slot); l.id == id && now < l.until && friend != nil && friend.State().InCircuit() {
+func (w *Wayside) wayBack(now time.Duration, id wire.ID) int {
+	for _, l := range w.losses.ring {
+		if friend := w.relay.Links.At(l.slot); l.id == id && now < l.until && friend != nil && friend.State().InCircuit() {
 			return l.slot
 		}
 	}
 	return -1
 }
 
-func (d *Directory) fieldReceded(now time.Duration, id wire.ID, slot int, gone bool) {
-	if l, first := &d.losses, d.wayBack(now, id); first >= 0 {
-		slot = first
-	} else {
-		l.ring[l.next], l.next = loss{id, slot, now + lossMemory}, (l.next+1)%len(l.ring)
+// noteLoss returns the way back.
+func (w *Wayside) noteLoss(now time.Duration, id wire.ID, slot int) int {
+	if first := w.wayBack(now, id); first >= 0 {
+		return first
 	}
+	l := &w.losses
+	l.ring[l.next], l.next = loss{id, slot, now + lossMemory}, (l.next+1)%len(l.ring)
+	return slot
+}
+
+func (d *Directory) fieldReceded(now time.Duration, id wire.ID, slot int, gone bool) {
+	slot = d.Wayside.noteLoss(now, id, slot)
 	d.hedgeNow(now, id)
 	if gone && d.book != nil && d.book.roll.members[id].stamp != 0 {
 		d.relay.SendBy(now, slot, packetOf(relay.Address{ID: id}, message{verb: verbShort, subject: d.relay.Landmark}))
@@ -50,9 +56,9 @@ func (d *Directory) fieldReceded(now time.Duration, id wire.ID, slot int, gone b
 }
 
 // passShort sends such word on, if it has no other way from here. Its number counts those hops.
-func (d *Directory) passShort(now time.Duration, to relay.Address, m message) {
-	if slot := d.wayBack(now, to.ID); slot >= 0 && m.number < mostRetraced && !d.relay.Reaches(to) {
+func (w *Wayside) passShort(now time.Duration, to relay.Address, m message) {
+	if slot := w.wayBack(now, to.ID); slot >= 0 && m.number < mostRetraced && !w.relay.Reaches(to) {
 		m.number++
-		d.relay.SendBy(now, slot, packetOf(to, m))
+		w.relay.SendBy(now, slot, packetOf(to, m))
 	}
 }

@@ -106,10 +106,7 @@ func (d *Directory) hearListed(now time.Duration, m message) bool {
 	if len(m.body)%wire.IDSize != 0 {
 		return false
 	}
-	var ids []wire.ID
-	for in := wire.NewReader(m.body); in.Len() > 0; {
-		ids = append(ids, in.ID())
-	}
+	ids := idsIn(m.body)
 	if d.hearDepth(now, m.depth()); d.book != nil && m.number == 0 {
 		d.book.agent.hearListed(now, m.subject, ids)
 	} else if d.book != nil {

@@ -92,3 +92,16 @@ func TestAnAnchorThatHasMovedFarOffSoonConfirmsAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnchorHearsHelloInTimeThoughAnotherNeverConfirms(t *testing.T) {
+	a := &newDesk().anchoring
+	a.chosen = []anchor{{id: 7}, {id: neighbourID}}
+	a.hearAnswer(0, message{verb: verbHeard, subject: 7, number: uint64(stampOf(a.record))})
+	var now time.Duration
+	for a.chosen[0].confirmed && now < memberLife {
+		now = a.confirm(now)
+	}
+	if now < reconfirmEvery || now > memberLife-time.Minute {
+		t.Errorf("it was not asked again for %s", now)
+	}
+}
