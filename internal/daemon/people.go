@@ -104,6 +104,7 @@ func (d desk) remove(now time.Duration, done func(error)) {
 
 // keepPeople does the boot's work for them, until ctx ends.
 func (d *daemon) keepPeople(ctx context.Context) {
+	go d.people.shelf.OpenAll(d.bookOf)
 	go d.people.shelf.Keep(d.bookOf)
 	go d.eraseLeft(ctx)
 	d.tellOfStrays(ctx)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -61,19 +63,32 @@ func (s *Shelf) open(own Mailbox) *Book {
 	return b
 }
 
-// list gives a slot to each book in a folder. Until a book is opened, all of its file counts as history.
+// list gives a slot to each book in a folder. A book counts in the budget only once it is open, since the size of its
+// file does not tell history from unread mail, and nothing may be dropped on a guess.
 func (s *Shelf) list(dir string) {
 	entries, err := os.ReadDir(dir)
 	s.unlisted = s.unlisted || err != nil && !errors.Is(err, fs.ErrNotExist)
 	for _, entry := range entries {
-		tray, err := strconv.ParseUint(entry.Name(), 16, 64)
-		if err != nil || mail.Tray(tray) <= mail.PorterTray {
+		if tray, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil && mail.Tray(tray) > mail.PorterTray {
+			s.slotOf(mail.Tray(tray))
+		}
+	}
+}
+
+// OpenAll opens the books that are on the disk one after another, so that those which nobody uses count too.
+func (s *Shelf) OpenAll(bookOf func(mail.Tray) (*Book, error)) {
+	s.mu.Lock()
+	trays := slices.DeleteFunc(slices.Collect(maps.Keys(s.slots)), func(tray mail.Tray) bool { return s.slots[tray].book != nil })
+	s.mu.Unlock()
+	for len(trays) > 0 {
+		if _, err := bookOf(trays[0]); err == nil || errors.Is(err, mail.ErrNoSuchPerson) {
+			trays = trays[1:]
 			continue
 		}
-		slot := s.slotOf(mail.Tray(tray))
-		if info, err := os.Stat(filepath.Join(dir, entry.Name(), fileName)); err == nil {
-			size, books := slot.history+info.Size(), int64(len(entries)+1)
-			s.account(slot, usage{history: size, notes: min(size/lineBytes, s.budget.notes/books), noteBytes: min(size, s.budget.noteBytes/books)})
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(retryPause):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
@@ -69,6 +70,7 @@ func TestHistoryGoesOnlyOnceTheSharedBudgetIsSpent(t *testing.T) {
 	}
 
 	s = idleShelf(t, dir, folder.InFolder, 32<<20, 1<<30)
+	s.OpenAll(func(tray mail.Tray) (*Book, error) { return s.Book(tray, newFake()) })
 	his := begun(t, s, bob, newFake())
 	looksAt(t, his, "image/jpeg", photos(15)...)
 	trim(t, s)
@@ -213,5 +215,41 @@ func TestCallsEndWhileTheDiskHangs(t *testing.T) {
 		close(thawed)
 		synctest.Wait()
 		check(t, call())
+	})
+}
+
+func TestARestartDropsNothingForOthersUnreadMail(t *testing.T) {
+	dir, f, unread := t.TempDir(), newFake(), newFake()
+	s := idleShelf(t, dir, folder.InFolder, 32<<20, 1<<30)
+	hers := begun(t, s, ana, f)
+	looksAt(t, hers, "image/jpeg", photos(40)...)
+	_, err := hers.PrepareFreeing(t.Context())
+	unread.arrive(photos(30)...)
+	check(t, errors.Join(err, begun(t, s, bob, unread).copyInbox()))
+	notes := len(f.notes)
+
+	s = idleShelf(t, dir, folder.InFolder, 32<<20, 1<<30)
+	hers = begun(t, s, ana, f)
+	trim(t, s)
+	if catchUp(t, hers); len(hers.received) != 40 || len(f.notes) != notes {
+		t.Errorf("she has %d of 40 photos, and %d of %d notes", len(hers.received), len(f.notes), notes)
+	}
+}
+
+func TestABookThatNobodyUsesCountsAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, f := t.TempDir(), newFake()
+		looksAt(t, begun(t, idleShelf(t, dir, folder.InFolder, 32<<20, 1<<30), ana, f), "image/jpeg", photos(20)...)
+		s, opens := newShelf(t.Context(), dir, folder.InFolder, budgetFor(32<<20, 1<<30)), time.Now().Add(time.Minute)
+		s.open(newFake())
+		s.OpenAll(func(tray mail.Tray) (*Book, error) {
+			if time.Now().Before(opens) {
+				return nil, mail.ErrCatchingUp
+			}
+			return s.Book(tray, f)
+		})
+		if synctest.Wait(); s.total.history < 1<<20 {
+			t.Errorf("the books take %+v", s.total)
+		}
 	})
 }
