@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/access"
@@ -32,7 +33,7 @@ func (s *server) atDesks(routes []route) []route {
 		}
 		routes[i].parameters = append(slices.Clip(route.parameters), "person")
 		routes[i].handler = func(w http.ResponseWriter, r *http.Request) {
-			desk, err := s.deskFor(r)
+			desk, err := s.awaitDesk(r, route)
 			if errors.Is(err, mail.ErrCatchingUp) && route.pattern == "/v1/bulletins" { // warnings do not wait for mail
 				err = nil
 			}
@@ -44,6 +45,22 @@ func (s *server) atDesks(routes []route) []route {
 		}
 	}
 	return routes
+}
+
+// awaitDesk lets a call's wait outlast a start, during which no person can be looked up. It leaves the call the rest of that time.
+func (s *server) awaitDesk(r *http.Request, route route) (Desk, error) {
+	desk, err := s.deskFor(r)
+	wait, _ := durationParameter(r, "wait", 0, 0, maxWait) // the route refuses a bad one
+	if !errors.Is(err, mail.ErrCatchingUp) || wait <= 0 || r.Method != http.MethodGet || route.pattern == "/v1/bulletins" {
+		return desk, err
+	}
+	end := time.Now().Add(wait)
+	err = poll(r, func() <-chan struct{} { return nil }, func() (_ bool, err error) {
+		desk, err = s.deskFor(r)
+		return true, err
+	})
+	r.Form.Set("wait", max(0, time.Until(end).Round(time.Millisecond)).String())
+	return desk, err
 }
 
 func (s *server) deskFor(r *http.Request) (Desk, error) {

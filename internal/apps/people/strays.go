@@ -13,13 +13,14 @@ import (
 // NoticeType is that of the reply to a message for a person whom the node does not have.
 const NoticeType = "text/plain; notice=no-such-person"
 
-// mostOwed bounds the notices that wait in memory for the outbox to take them.
+// mostOwed bounds the notices that wait in memory for the outbox to take them. Further messages wait in the inbox, unless the owner frees them.
 const mostOwed = 1000
 
 // A Clerk sends those replies. Each has a key, so a restart repeats none. It belongs to one boot, and its zero value is ready.
 type Clerk struct {
-	cursor string
-	owed   []mail.Offer
+	cursor  string
+	owed    []mail.Offer
+	offered int // and not answered yet
 }
 
 // Idle reports whether Tell would surely do nothing.
@@ -28,7 +29,7 @@ func (c *Clerk) Idle(n *node.Node) bool { return len(c.owed) == 0 && n.Tray(mail
 // Tell is called when the inbox grows, and before the node's own mail is freed. It reports whether to call it again soon.
 func (c *Clerk) Tell(n *node.Node, now time.Duration) (again bool) {
 	notices := c.owed
-	for c.owed = nil; !n.Tray(mail.MarkedTray).Empty(); {
+	for c.owed = nil; !n.Tray(mail.MarkedTray).Empty() && len(notices)+c.offered < mostOwed; {
 		messages, cursor, err := n.Tray(mail.MarkedTray).Inbox(now, c.cursor, 256)
 		if again = err != nil; again {
 			break
@@ -42,14 +43,15 @@ func (c *Clerk) Tell(n *node.Node, now time.Duration) (again bool) {
 			}
 		}
 	}
+	c.offered += len(notices)
 	for _, offer := range notices {
 		n.Send(now, offer, func(_ mail.Accepted, err error) {
-			if err != nil && !errors.Is(err, mail.ErrKeyReused) && !errors.Is(err, mail.ErrBadOffer) && len(c.owed) < mostOwed {
+			if c.offered--; err != nil && !errors.Is(err, mail.ErrKeyReused) && !errors.Is(err, mail.ErrBadOffer) {
 				c.owed = append(c.owed, offer)
 			}
 		})
 	}
-	return again || len(notices) > 0
+	return again || len(notices)+c.offered > 0
 }
 
 // notice has an author, so that strangers can fill no more of the outbox than one person can.

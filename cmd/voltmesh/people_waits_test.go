@@ -1,0 +1,24 @@
+package main
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/long"
+)
+
+func TestAPersonsWaitOutlastsAStart(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	nodes := line(t, 2)
+	home, shelter := nodes[0], nodes[1]
+	token := shelter.do("person", "add", "ana")
+	home.do("send", "ana@"+shelter.name, "hello", "--wait")
+	check(t, shelter.end(syscall.SIGTERM))
+	home.kill()
+	shelter.start()
+	if page, err := shelter.withToken(token).Inbox(t.Context(), "", time.Minute); err != nil || len(page.Messages) != 1 {
+		t.Errorf("she got %v, %v", page.Messages, err)
+	}
+}
