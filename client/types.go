@@ -75,6 +75,8 @@ func (o Outcome) CarriedBy() []string {
 type OutcomePage struct {
 	Outcomes []Outcome `json:"outcomes"`
 	Cursor   string    `json:"cursor"`
+	// Missed says that the node has forgotten outcomes which came after the cursor that it was given.
+	Missed bool `json:"missed,omitempty"`
 }
 
 // A Message is an entry of the inbox. Its ID is the one that its sender was given.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/lists"
@@ -79,8 +80,10 @@ func (s *server) outcomes(r *http.Request) (any, error) {
 		}
 		outcomes, cursor, err := deskOf(r).Outcomes(r.Form.Get("after"), outcomePage)
 		claimOf(r).keep(len(outcomes) * entryBytes)
-		page = client.OutcomePage{Outcomes: convert(outcomes, outcomeJSON), Cursor: cursor}
-		return len(outcomes) > 0, err
+		listed := len(outcomes)
+		outcomes = slices.DeleteFunc(outcomes, func(o mail.Outcome) bool { return o == mail.Gap })
+		page = client.OutcomePage{Outcomes: convert(outcomes, outcomeJSON), Cursor: cursor, Missed: len(outcomes) < listed}
+		return listed > 0, err
 	})
 	return page, err
 }

@@ -89,7 +89,7 @@ func sift[T any](d desk, now time.Duration, cursor string, limit int, list func(
 	for {
 		some, next, err := list(now, cursor, limit-len(page))
 		read := len(some)
-		some = slices.DeleteFunc(some, func(item T) bool { return foreign(id(item)) })
+		some = slices.DeleteFunc(some, func(item T) bool { return id(item) != mail.Gap.ID && foreign(id(item)) })
 		if len(page) > 0 && (err != nil || len(page)+len(some) > limit) {
 			return page, cursor, nil
 		}

@@ -162,7 +162,7 @@ func TestTheLast100000AreRememberedInLittleMemory(t *testing.T) {
 		}
 	}
 
-	// The other forgets its keys by writing to itself, and repeats them. Only one that this node has forgotten arrives.
+	// The other forgets its keys by writing to itself and waiting, and repeats them. Only one that this node has forgotten arrives.
 	offerAll := func(to *home, first, end int) {
 		for ; first < end; first += 250 {
 			var offers []mail.Offer
@@ -176,6 +176,7 @@ func TestTheLast100000AreRememberedInLittleMemory(t *testing.T) {
 		}
 	}
 	offerAll(other, sent, sent+remembered)
+	l.run(2 * mail.KeyLife)
 	offerAll(l.own, sent-remembered, sent)
 	offerAll(l.own, sent-remembered-1, sent-remembered)
 	if unread := l.own.status().Unread; unread != 1 {

@@ -298,7 +298,7 @@ func (c *client) gotMessage(m mail.Message, reader int) {
 }
 
 func (c *client) gotOutcome(o mail.Outcome) {
-	if c.ofAnAlert(o.ID) {
+	if o == mail.Gap || c.ofAnAlert(o.ID) {
 		return
 	}
 	if p := c.station.net.play; p != nil {

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -29,7 +30,14 @@ type ownDesk struct {
 }
 
 func (d ownDesk) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
-	return page(d.box, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) { return d.Outbox.Outcomes(c, limit) })
+	return page(d.box, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) {
+		missed := after != "" && d.Outbox.Missed(c)
+		list, err := d.Outbox.Outcomes(c, limit)
+		if missed && len(list) > 0 {
+			list = slices.Insert(list, 0, mail.Gap)
+		}
+		return list, err
+	})
 }
 
 func (d ownDesk) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {

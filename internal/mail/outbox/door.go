@@ -132,6 +132,9 @@ func (d Door) Admit(now time.Duration, offer *mail.Offer, oneOfMany bool) error 
 	if d.o.pending >= maxLetters/16*15 {
 		return errOutboxFull
 	}
+	if !d.o.roomForKey(now, offer) {
+		return errKeysFull
+	}
 	if q := d.o.queueOf(offer.To); q != nil {
 		if err := d.o.admitTo(q, offer); err != nil {
 			return err

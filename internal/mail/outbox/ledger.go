@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/packed"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A ledger has the changes of state that are remembered, which are the two series of the feed. Once an outcome is
@@ -17,6 +18,7 @@ type ledger struct {
 	finals events[finalRow]
 	lapses events[struct{}]
 	names  packed.Pool[*destination]
+	keys   int // outcomes that have one
 	stale  int // lapses whose letters are forgotten
 }
 
@@ -106,7 +108,7 @@ func (l *ledger) putLapse(i int, number mark.Mark, e *event) {
 func (l *ledger) putFinal(i int, m *message) {
 	row := finalRow{tag: m.tag}
 	if i < 0 {
-		row.to = l.names.Add(m.to)
+		row.to, l.keys = l.names.Add(m.to), l.keys+keysIn(m.tag)
 	}
 	l.finals.put(i, m.number, m.final.Item, eventCommon{home: m.home, verdict: m.verdict}, row)
 }
@@ -166,13 +168,21 @@ func (l *ledger) strike(m *message) {
 	l.finals.put(i, m.number, m.final.Item, eventCommon{}, finalRow{})
 }
 
+func keysIn(tag letter.Tag) int { return int(wire.Bit(tag.Keyed(), 1)) }
+
+// release is for an outcome that is about to be removed.
+func (l *ledger) release(i int) {
+	l.names.Release(l.finals.Row(i).more.to)
+	l.keys -= keysIn(l.tag(i))
+}
+
 func (l *ledger) struck(i int) bool { return l.finals.Shared(i).verdict == 0 }
 
 // sweep also removes the lapses of letters that are neither settled nor among those given.
 func (l *ledger) sweep(unsettled map[mark.Mark]*message) {
 	l.finals.DeleteFunc(func(i int) bool {
 		if l.struck(i) {
-			l.names.Release(l.finals.Row(i).more.to)
+			l.release(i)
 		}
 		return l.struck(i)
 	})
@@ -193,7 +203,7 @@ func (l *ledger) forgetOldest(unsettled map[mark.Mark]*message) *destination {
 	if l.lapses.of(l.finals.number(0)) >= 0 {
 		l.stale++
 	}
-	l.names.Release(l.finals.Row(0).more.to)
+	l.release(0)
 	if l.finals.DropFirst(); 2*l.stale > l.lapses.Len() {
 		l.sweepLapses(unsettled)
 	}

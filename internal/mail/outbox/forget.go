@@ -1,0 +1,195 @@
+package outbox
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/packed"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// The latest [maillog.Log.Memory] outcomes stay, and a cursor that has missed an older one is told. The key of such a one is
+// spent: a hash of its tag and its verdict stay for [mail.KeyLife] more, so that a repeat gets that outcome and is not sent.
+// A node that has no room for that refuses new keys.
+
+// A trim writes these in place of a forgotten outcome.
+const (
+	kindForgot     = kindDisowned - 1   // the key of the latest outcome that is forgotten
+	kindBriefSpent = kindBriefFinal + 1 // the time until which it stays, and the verdict; the hash
+)
+
+var spentVerdicts = [...]letter.Verdict{letter.Unknown, letter.Taken, letter.Refused, abandoned}
+
+// A cohort is the spent keys that are forgotten together.
+type cohort struct {
+	until time.Duration // on the log's clock
+	packed.Set
+}
+
+const cohortGap = 2 * time.Minute
+
+// forgotten is what is left of outcomes that have gone from the ledger. It is a [maillog.User].
+type forgotten struct {
+	cohorts  []*cohort
+	upTo     mark.Mark // the key of the latest
+	storedTo mark.Mark // the same, by the records of kindForgot
+}
+
+func hashOf(t letter.Tag) uint64 {
+	return binary.BigEndian.Uint64(t[:]) ^ binary.BigEndian.Uint64(t[8:])
+}
+
+// find returns no cohort unless that key is spent.
+func (f *forgotten) find(hash uint64) (*cohort, letter.Verdict) {
+	for _, c := range f.cohorts {
+		if i, found := c.Get(hash); found {
+			return c, spentVerdicts[i]
+		}
+	}
+	return nil, 0
+}
+
+func (f *forgotten) spend(hash uint64, verdict letter.Verdict, until time.Duration) {
+	if c, _ := f.find(hash); c != nil {
+		return
+	}
+	until = (until + cohortGap - 1).Truncate(cohortGap)
+	i := slices.IndexFunc(f.cohorts, func(c *cohort) bool { return c.until == until })
+	if i < 0 {
+		i, f.cohorts = len(f.cohorts), append(f.cohorts, &cohort{until: until})
+	}
+	f.cohorts[i].Add(hash, max(0, slices.Index(spentVerdicts[:], verdict)))
+}
+
+// expire returns how many keys are still spent.
+func (f *forgotten) expire(clock time.Duration) (spent int) {
+	f.cohorts = slices.DeleteFunc(f.cohorts, func(c *cohort) bool { return c.until <= clock })
+	for _, c := range f.cohorts {
+		c.until = min(c.until, clock+mail.KeyLife+cohortGap) // a catch-up may have started the clock again
+		spent += c.Len()
+	}
+	return spent
+}
+
+func readSpent(record maillog.Record) (until time.Duration, verdict letter.Verdict, hash uint64) {
+	r := maillog.ReadBrief(record.Data)
+	return wire.Millis(r), letter.Verdict(r.Byte()), r.Uint64()
+}
+
+func readForgot(record maillog.Record) mark.Mark {
+	return mark.Read(wire.NewReader(record.Data[1:]), none)
+}
+
+func (f *forgotten) replay(record maillog.Record, key mark.Mark) {
+	if record.Data[0] == kindForgot {
+		key = readForgot(record)
+		f.storedTo = mark.Max(f.storedTo, key)
+	} else {
+		until, verdict, hash := readSpent(record)
+		f.spend(hash, verdict, until-record.Home.Skew())
+	}
+	f.upTo = mark.Max(f.upTo, key)
+}
+
+// Live implements [maillog.User].
+func (f *forgotten) Live() int {
+	return int(wire.Bit(!f.storedTo.None(), 1)) * (1 + mark.MaxSize + maillog.RecordOverhead)
+}
+
+// Carry implements [maillog.User]. It is asked after the outbox, so an outcome that comes here is not in the ledger.
+func (f *forgotten) Carry(record maillog.Record) []byte {
+	var hash uint64
+	switch record.Data[0] {
+	case kindFinal:
+		r := wire.NewReader(record.Data[1:])
+		readNote(r, none)
+		_, tag, _ := readOutcome(r)
+		hash = hashOf(tag)
+	case kindBriefFinal:
+		_, tag, _, _ := readBriefFinal(record)
+		hash = hashOf(tag)
+	case kindBriefSpent:
+		_, _, hash = readSpent(record)
+	case kindForgot:
+		if readForgot(record) == f.storedTo {
+			return record.Data
+		}
+		return nil
+	default:
+		return nil
+	}
+	if c, verdict := f.find(hash); c != nil {
+		return maillog.Brief(nil, kindBriefSpent, append(wire.AppendMillis(nil, c.until), byte(verdict)), binary.BigEndian.AppendUint64(nil, hash))
+	}
+	if f.storedTo == f.upTo {
+		return nil
+	}
+	f.storedTo = f.upTo
+	return f.storedTo.Append([]byte{kindForgot}, none)
+}
+
+func (o *Outbox) forgetOldest(now time.Duration) {
+	l, f, clock := &o.ledger, &o.forgotten, o.log.Clock(now)
+	f.expire(clock)
+	for most := len(o.settling) + o.log.Memory(); l.finals.Len() > most; {
+		if tag := l.tag(0); tag.Keyed() {
+			f.spend(hashOf(tag), l.finals.Shared(0).verdict, clock+mail.KeyLife)
+		}
+		f.upTo = mark.Max(f.upTo, l.finals.Key(0))
+		to := l.forgetOldest(o.byNumber)
+		to.messages--
+		o.tidy(to)
+	}
+}
+
+// recallSpent writes the outcome of an offer again if its key is spent, and otherwise returns nil.
+func (o *Outbox) recallSpent(now time.Duration, tag letter.Tag, offer *mail.Offer) (*message, error) {
+	if !tag.Keyed() || o.forgotten.expire(o.log.Clock(now)) == 0 {
+		return nil, nil
+	}
+	c, verdict := o.forgotten.find(hashOf(tag))
+	if c == nil {
+		return nil, nil
+	}
+	if !o.log.Room(maillog.Small, 0) {
+		return nil, mail.ErrDiskFull
+	}
+	m := &message{tag: tag, to: o.destination(offer.To), verdict: verdict}
+	o.disowned.drop(m.lostID())
+	o.writeFinal(now, m)
+	o.index(m)
+	return m, nil
+}
+
+// mostSpent is how many spent keys fit in a sixteenth of the disk, and in a quarter as much memory as letters may take.
+func (o *Outbox) mostSpent() int {
+	const onDisk, inMemory, least, most = 10, 16, 1000, 10_000_000
+	room := o.log.DiskSize() / 16 / onDisk
+	if o.Memory != 0 {
+		room = min(room, o.Memory/4/inMemory)
+	}
+	return int(min(max(room, least), most))
+}
+
+var errKeysFull = &mail.Busy{Cause: "this node has as many recent idempotency keys as it can remember", RetryAfter: retryWhenFull}
+
+// roomForKey counts the keys in the ledger too, as mail with no key can push those out. Urgent mail may go a quarter further.
+func (o *Outbox) roomForKey(now time.Duration, offer *mail.Offer) bool {
+	if offer.IdempotencyKey == "" {
+		return true
+	}
+	room := o.log.Memory() + o.mostSpent()
+	if offer.Urgent {
+		room += room / 4
+	}
+	return o.ledger.keys+o.forgotten.expire(o.log.Clock(now)) < room
+}
+
+// Missed reports whether outcomes were forgotten before a cursor came to them.
+func (o *Outbox) Missed(c *feed.Cursor) bool { return c[finals].Ceiling().Less(o.forgotten.upTo) }
