@@ -96,7 +96,7 @@ func TestDeadlinesAndClocks(t *testing.T) {
 	const day, to1970, off = 24 * time.Hour, -60 * 365 * 24 * time.Hour, 20 * time.Second
 	for name, c := range map[string]struct {
 		running, whileOff time.Duration // steps of the time of day
-		offCounts         bool
+		offCounts         bool          // even if no friend has timed it
 	}{
 		"time switched off counts":      {0, 0, true},
 		"a step forward":                {day, 0, true},
@@ -105,24 +105,33 @@ func TestDeadlinesAndClocks(t *testing.T) {
 		"a boot a day earlier":          {0, -day, false},
 		"1970, and then the right time": {to1970, -to1970, false},
 	} {
-		t.Run(name, func(t *testing.T) {
+		play := func(t *testing.T, friendsStayOn bool) {
 			w := twoTowns(t, 1, 2, 10_000)
 			w.Kill("clinic")
 			failsAt, slack := w.Now()+time.Minute, 2*time.Second
-			if !c.offCounts { // the time since the last reading was written is lost too
+			if !c.offCounts && !friendsStayOn { // the time since the last reading was written is lost too
 				failsAt, slack = failsAt+off, slack+time.Minute/8
 			}
 			short, long := w.accept(due("clinic", "short", time.Minute)), w.accept(due("clinic", "long", time.Hour))
 			w.Run(15 * time.Second) // just after a reading was written, so that the step needs a write of its own
 			w.StepClock("home", c.running)
 			w.Run(3 * time.Second)
-			w.restart("home", func(name identity.Name) { w.Run(off); w.StepClock(name, c.whileOff) })
+			w.restart("home", func(name identity.Name) {
+				if !friendsStayOn {
+					w.restart("h1")
+					w.restart("h2")
+				}
+				w.Run(off)
+				w.StepClock(name, c.whileOff)
+			})
 			w.Run(failsAt - ms - w.Now())
 			w.become(0, "pending", short.ID)
 			w.become(slack, "unconfirmed", short.ID)
 			w.Start("clinic")
 			w.become(resumption, "delivered", long.ID)
-		})
+		}
+		t.Run(name, func(t *testing.T) { play(t, false) })
+		t.Run(name+", timed by friends", func(t *testing.T) { play(t, true) })
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -244,8 +243,7 @@ func TestOrdinaryMailWaitsNotLongForCopiesOfLaterMail(t *testing.T) {
 }
 
 func TestFriendsThatStayOnKeepAnAgeRightThoughTheClockIsSet(t *testing.T) {
-	knownissue.Expect(t, "A restart with a wrong clock can falsify ages")
-	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+	for _, step := range []time.Duration{0, time.Hour, -time.Hour, -8 * time.Minute} {
 		w := twoTowns(t, 1, 3, 10_000)
 		sent := w.Now()
 		w.become(resumption, "delivered", w.write(0, "m1")...)

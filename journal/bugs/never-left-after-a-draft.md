@@ -9,3 +9,5 @@
 **Test.** `TestALetterWhoseBodyWentAheadIsNotSaidNeverToHaveLeft`.
 
 **Cost.** After a restart, `never_left` is not said of a body of 64 to 1,520 bytes, or of one that a trim has dropped. A record for each draft would have cost a sync before it left.
+
+A second tester found the case of taking back, with `carried_letter_is_said_never_to_have_left`.

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ import (
 // They may take this many bytes for each record of [maillog.Log.Memory].
 const strikeRoom = 16
 
+// A strike begins with all of the one before it, and replaces that, until it is this long. So an entry takes a byte or two,
+// however few are freed at once, and the room holds more entries than the inbox does.
+const fullStrike = 128
+
 // A strike is one that trims carry.
 type strike struct {
 	key  mark.Mark
@@ -31,6 +36,9 @@ func (in *Inbox) strikeOut(now time.Duration, freed []*verdict, homes []maillog.
 		if v.Key.Term < in.log.Term() && !slices.ContainsFunc(in.acked[wire.Bit(v.from.name == in.Name, own)][:], inItsTerm) {
 			old = append(old, maillog.MarkOf(v.Key))
 		}
+	}
+	if len(old) > 0 && in.openStrike != nil {
+		old = append(slices.Collect(readMarks(wire.NewReader(in.openStrike[1:]))), old...)
 	}
 	for marks := range slices.Chunk(old, marksInRecord) {
 		in.noteStrike(in.log.AppendEnd(now, encodeMarks(kindStrike, marks), homes...))
@@ -47,12 +55,25 @@ func (in *Inbox) replayStrike(r maillog.Record) {
 func (in *Inbox) noteStrike(r maillog.Record) {
 	s := strike{in.log.Key(r.Mark), len(r.Data) + maillog.RecordOverhead}
 	if i, known := in.findStrike(s.key); !known {
+		if i == len(in.strikes) {
+			if i > 0 && in.openStrike != nil && len(r.Data) > len(in.openStrike) && bytes.HasPrefix(r.Data, in.openStrike) {
+				i--
+				in.dropStrike(i)
+			}
+			if in.openStrike = nil; len(r.Data) < fullStrike {
+				in.openStrike = bytes.Clone(r.Data)
+			}
+		}
 		in.strikes, in.live, in.struck = slices.Insert(in.strikes, i, s), in.live+s.cost, in.struck+s.cost
 	}
 	for in.struck > strikeRoom*in.log.Memory() {
-		cost := in.strikes[0].cost
-		in.strikes, in.live, in.struck = in.strikes[1:], in.live-cost, in.struck-cost
+		in.dropStrike(0)
 	}
+}
+
+func (in *Inbox) dropStrike(i int) {
+	cost := in.strikes[i].cost
+	in.strikes, in.live, in.struck = slices.Delete(in.strikes, i, i+1), in.live-cost, in.struck-cost
 }
 
 func (in *Inbox) findStrike(key mark.Mark) (index int, found bool) {

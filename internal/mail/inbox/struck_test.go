@@ -126,3 +126,17 @@ func TestOnlyTheLatestStrikesStayLive(t *testing.T) {
 		s.restart()
 	}
 }
+
+func TestEntriesThatAreFreedOneByOneShareTheirStrikes(t *testing.T) {
+	s := pastAHole(t, 90)
+	for _, m := range s.list() {
+		s.in.Free(s.Now, []mail.Entry{m.Entry}, func(error) {})
+	}
+	for range 2 {
+		if s.in.struck < 90 || s.in.struck > 2*90 {
+			t.Errorf("90 entries take %d bytes", s.in.struck)
+		}
+		s.Wait(time.Second)
+		s.restart()
+	}
+}

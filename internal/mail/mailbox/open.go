@@ -22,6 +22,7 @@ type loading struct {
 	annex    *annex.Annex
 	couriers *courier.Service
 	archive  Archive
+	opensAt  time.Duration
 }
 
 func (b *Box) load() *loading {
@@ -46,12 +47,29 @@ func (l *loading) replay(record maillog.Record) {
 	l.couriers.Replay(record)
 }
 
+// longestStart is how long a boot may wait to hear its friends.
+const longestStart = 10 * time.Second
+
+// loadOn does a step of the replay, and returns when the box can open. Before it fails letters by the time of day alone,
+// or opens with no date, each friend gets its chance to time the restart.
+func (b *Box) loadOn(now time.Duration) (opensAt time.Duration) {
+	l, friends := b.loading, b.log.Friends
+	if !b.log.ReplayStep(l.replay) {
+		return now + 1
+	}
+	if len(friends.Readings()) < len(friends.Names()) && l.clocks.Unwitnessed(now) && (b.log.TimeOfDay() == 0 || l.outbox.RanOutWithin(now, b.log.Off())) {
+		return b.bootAt + longestStart
+	}
+	return now
+}
+
 // open follows the last record.
 func (b *Box) open(now time.Duration) {
 	l := b.loading
+	b.log.EndReplay()
 	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex, b.couriers = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex, l.couriers
 	b.outbox.SlowestLink = b.slowestLink
-	b.log.Discount(b.clocks.Jump(now, b.log.Off()))
+	b.log.Discount(b.clocks.Jump(now, b.log.Off()) - b.clocks.Lag(now, b.log.SetBy()))
 	own := ownDesk{b.outbox, b, mail.OwnTray}
 	b.desk = own
 	if empty := l.archive.Open(own); !empty {
@@ -60,6 +78,7 @@ func (b *Box) open(now time.Duration) {
 	b.annex.Open()
 	b.inbox.Open(now)
 	b.People().adoptStrays(now)
+	b.passedOnAt = b.People().lastPassedOn(now)
 	b.outbox.Open(now)
 	b.couriers.Open(now)
 	b.clocks.Boots = b.outbox.BlindBoots()

@@ -99,6 +99,15 @@ func (p People) Left(now time.Duration) (trays []mail.Tray, _ error) {
 	return trays, err
 }
 
+// lastPassedOn is the latest start of a tenancy that followed another, or 0.
+func (p People) lastPassedOn(now time.Duration) (at time.Duration) {
+	notes, _ := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
+	for _, note := range notes {
+		at = max(at, readTenancy(note).since)
+	}
+	return at
+}
+
 // adoptStrays gives the node's owner the mail of those whom the log does not list.
 func (p People) adoptStrays(now time.Duration) {
 	all, err := p.All(now)
@@ -131,7 +140,8 @@ func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 	case !p.box.annex.Copied(mail.PeopleNotes.Of(person.Name)): // a lost disk would put the earlier one's mail back under the name
 		done(fmt.Errorf("%w: no friend has stored that the last %s has left, so wait until one is connected, or choose a different name", mail.ErrNotAdded, person.Name))
 	default:
-		p.box.ChangeNotes(now, nil, tenancy{person, max(time.Millisecond, p.box.log.Clock(now)), before.left}.note(), done)
+		p.box.passedOnAt = max(time.Millisecond, p.box.log.Clock(now))
+		p.box.ChangeNotes(now, nil, tenancy{person, p.box.passedOnAt, before.left}.note(), done)
 	}
 }
 

@@ -122,6 +122,14 @@ func TestTimeThatAFriendHasSeenPassCounts(t *testing.T) {
 	}
 }
 
+func TestAFriendShowsThatAClockStoodStillWhileItsNodeWasOff(t *testing.T) {
+	for off, pending := range map[time.Duration]int{50 * time.Minute: 1, 70 * time.Minute: 0} {
+		if r := newRig(t); r.pendingAfter(func() { r.now, r.own.step = r.now+off, -off }) != pending {
+			t.Errorf("after %s there are not %d pending", off, pending)
+		}
+	}
+}
+
 func TestLimitUnmeasuredTimeAJumpThatNoFriendSawCountsAsTimeSwitchedOff(t *testing.T) {
 	for off, pending := range map[time.Duration]int{50 * time.Minute: 1, 2 * time.Hour: 0} {
 		for _, jump := range []time.Duration{0, off} {

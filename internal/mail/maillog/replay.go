@@ -56,7 +56,7 @@ func (l *Log) Replay() iter.Seq[Record] {
 	}
 }
 
-// BeginReplay is for an open log whose users are about to be made anew. It writes no batch until they have had every record.
+// BeginReplay is for an open log whose users are about to be made anew. It writes no batch until EndReplay.
 func (l *Log) BeginReplay() { l.replay, l.trimmer.users = l.newReplay(), nil }
 
 // ReplayStep gives the next few records, as Replay would, and reports whether those were the last.
@@ -69,6 +69,8 @@ func (l *Log) ReplayStep(visit func(Record)) (done bool) {
 		bytes += l.row.Batches[r.next].Size
 		l.replayNext(r, func(record Record) bool { visit(record); return true })
 	}
-	l.replay = nil
 	return true
 }
+
+// EndReplay follows the last step, as the users open.
+func (l *Log) EndReplay() { l.replay = nil }

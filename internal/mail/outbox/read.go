@@ -187,7 +187,7 @@ func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []
 
 func (m *message) waitingFor() string {
 	switch q := m.to.queue; {
-	case m.final != nil, m.lapse == nil && !m.cancelledBy.None():
+	case m.final != nil, m.unwritten, m.lapse == nil && !m.cancelledBy.None():
 		return mail.ForCopies
 	case m.standing != inPlace && m.pending():
 		return mail.ForTurn

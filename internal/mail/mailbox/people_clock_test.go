@@ -1,0 +1,34 @@
+package mailbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+const noDate = -40 * 365 * 24 * time.Hour
+
+func TestAFriendTimesHowLongANameHasBeenAnothersThroughABlackout(t *testing.T) {
+	const off = 10 * time.Minute
+	for name, steps := range map[string][2]time.Duration{"saved": {0, -off}, "ahead": {0, time.Hour}, "no date": {noDate, noDate}} {
+		r := newRig(t)
+		r.own.step = steps[0]
+		first, second, people := mail.Person{Name: "bed-4", Tray: 1 << 20}, mail.Person{Name: "bed-4", Tray: 2 << 20}, r.own.box.People()
+		people.Add(r.now, first, func(error) {})
+		r.run(time.Second)
+		people.Remove(r.now, first, nil, func(error) {})
+		r.run(time.Second)
+		people.Add(r.now, second, func(error) {})
+		r.run(time.Second)
+		r.now, r.own.step = r.now+off, steps[1]
+		r.own.boot(r.own.Clone(), disk.Origin{})
+		r.run(time.Second)
+		for age, want := range map[time.Duration]mail.Tray{off - time.Minute: second.Tray, off + time.Minute: mail.OwnTray} {
+			if got := r.own.box.People().trayOf(r.now, "bed-4", age); got != want {
+				t.Errorf("%s: a letter of %s goes to tray %d, want %d", name, age, got, want)
+			}
+		}
+	}
+}
