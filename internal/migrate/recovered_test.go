@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/migrate/format1"
+	"harborline.example/voltmesh/internal/node"
 )
 
 func TestConvertedMailIsRecoveredIfItsSenderHasWrittenSince(t *testing.T) {
@@ -44,4 +46,18 @@ func TestALaterRoundIsRecoveredOnlyWhereAReaderHasGoneOn(t *testing.T) {
 	w.Run(patience)
 	w.read(clinic, format1.Inbox, r, 100)
 	w.expect("what is recovered", r.recovered, messageLines(unread[:1]))
+}
+
+func TestAPersonsMailMakesNoConvertedLetterRecovered(t *testing.T) {
+	w, r, ana := newTown(t, 1), &reader{}, mail.Person{Name: "ana", Tray: 7}
+	w.start(clinic, mast, shelter, farm)
+	w.Run(patience)
+	w.Do(clinic, func(n *node.Node, now time.Duration) { n.People().Add(now, ana, func(error) {}) })
+	letter := mail.Offer{To: clinic, Fields: mail.Fields{Person: ana.Name}}
+	w.offer(shelter, letter)
+	w.offer(clinic, letter)
+	w.Run(patience)
+	w.Do(clinic, func(n *node.Node, now time.Duration) { n.People().Remove(now, ana, nil, func(error) {}) })
+	w.read(clinic, format1.Inbox, r, 100)
+	w.expect("what is recovered", r.recovered, nil)
 }

@@ -118,3 +118,25 @@ func friendsFailAsAPouchIsOpened(t *testing.T) *towns {
 	w.try("h1", labelled("clinic", "other", 0))
 	return w
 }
+
+func TestACarriedLetterExpiresOnlyOnceItsCouriersHaveHadTheirSay(t *testing.T) {
+	for name, deadline := range map[string]time.Duration{"cancelled": time.Hour, "run out": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			clinicIsOff(t, func(w *towns) {
+				offer := byCourier("m1", 0)
+				offer.Deadline = deadline
+				id := w.entrusts(offer)[0]
+				w.CutPower("h1")
+				w.Run(2 * time.Minute)
+				w.cancels(id)
+				w.Start("clinic")
+				w.become(resumption, "delivered", w.write(0, "m2")...)
+				w.Run(time.Minute)
+				w.become(0, "unconfirmed", id)
+				w.Start("h1")
+				w.become(resumption, "expired", id)
+				w.reads(resumption, "m2")
+			})
+		})
+	}
+}

@@ -277,9 +277,10 @@ func TestAStalePouchDoesNoHarm(t *testing.T) {
 		w.Run(time.Second)
 		w.Start("clinic")
 		w.become(resumption, "delivered", w.write(0, "m3")...)
-		w.become(resumption, "expired", ids[1])
+		w.Run(resumption)
 		w.become(resumption, "delivered", w.write(0, "m4")...)
 		w.shelvesEmpty()
+		w.become(0, "unconfirmed", ids[1])
 		w.CutPower("home")
 		w.Run(5 * time.Second) // its word for h2 may still be on its way
 		w.Start("h2")
@@ -288,7 +289,7 @@ func TestAStalePouchDoesNoHarm(t *testing.T) {
 		w.Start("home")
 		w.shelvesEmpty()
 		w.become(resumption, "delivered", ids[0])
-		w.become(0, "expired", ids[1])
+		w.become(resumption, "expired", ids[1])
 	})
 }
 

@@ -44,7 +44,7 @@ func (j *judge) takeReads() {
 			j.violation(&v.OverHopLimit, "over_hop_limit", report.Wrong, about, "arrived %s after %d hops", at, read.Hops)
 		}
 		if read.Recovered {
-			j.takeMark(row, read.At)
+			j.takeMark(row, uint(read.Reader), read.At)
 		}
 		scratch = j.s.AppendBody(scratch[:0], row)
 		switch {

@@ -12,8 +12,9 @@ import (
 const cursorNames = 32
 
 // takeMark is for a read that is marked as recovered. That excuses its order, so it must be true.
-func (j *judge) takeMark(row int, at time.Duration) {
-	if j.r.Counts["recovered"]++; !j.explainsMark(row, at) {
+// It is so of any row that this reader has had. Whether that may come again is judged apart from this.
+func (j *judge) takeMark(row int, reader uint, at time.Duration) {
+	if j.r.Counts["recovered"]++; j.messages[row].readBy&(1<<reader) == 0 && !j.explainsMark(row, at) {
 		j.falseStatus(j.aboutRow(row), "marked as recovered %s, which no fault explains", moment(at))
 	}
 }

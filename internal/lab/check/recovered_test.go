@@ -86,3 +86,9 @@ func TestAMarkExcusesADoubleOnlyPastWhatACursorNames(t *testing.T) {
 		"duplicated: its catch-up is not lost": twice(cursorNames, 1, 1),
 	})
 }
+
+func TestAMarkOnALetterThatItsReaderHasHadIsTrue(t *testing.T) {
+	runCases(t, map[string]func(run){
+		"duplicated: it excuses no repeat": func(r run) { r.send(1, 0, 2).deliver(8).read(100, recovered) },
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -62,9 +63,23 @@ func (s *sender) void(now time.Duration, e *errand) {
 	for i := range e.holders {
 		e.holders[i].upTo = mark.Mark{}
 	}
-	e.voids++
+	e.voids, e.voided = e.voids+1, true
 	s.storeHolders(now, e, maillog.Last)
 	s.withdrawVoid(now, e)
+}
+
+// Recall leaves the pouches alone while they carry a letter that can still arrive. It waits for no courier that has left the
+// settings, or has been silent for as long as it keeps anything.
+func (s *sender) Recall(now time.Duration, m *outbox.Letter) (done bool) {
+	e := s.errands[m.To()]
+	if !slices.ContainsFunc(e.holders, func(h holder) bool { return s.mayCarry(h.name) }) {
+		return true
+	}
+	underWay := func(other *outbox.Letter) bool { return other.Pending() && s.Stage(other) == outbox.Carried }
+	if !e.voided && !slices.ContainsFunc(e.letters, underWay) {
+		s.void(now, e)
+	}
+	return false
 }
 
 // withdrawVoid needs no key, and no room at either end.
@@ -81,8 +96,9 @@ func (s *sender) withdrawVoid(now time.Duration, e *errand) {
 func (s *sender) withdraw(now time.Duration, e *errand, courier identity.Name, patience time.Duration) {
 	version := s.log.LastDurable()
 	version.Place -= min(1, version.Place)
-	s.giver.withdraw(now, courier, slot{from: s.name, to: e.to}, version, now+patience, func(now time.Duration, result status) {
-		if i, found := e.find(courier); found && result == accepted && s.errands[e.to] == e {
+	until := now + patience
+	s.giver.withdraw(now, courier, slot{from: s.name, to: e.to}, version, until, func(now time.Duration, result status) {
+		if i, found := e.find(courier); found && (result == accepted || now >= until) && s.errands[e.to] == e {
 			e.holders = slices.Delete(e.holders, i, i+1)
 			s.storeHolders(now, e, maillog.Small)
 		}

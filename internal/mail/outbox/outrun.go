@@ -59,11 +59,16 @@ func (o *Outbox) mayWait(m *message) bool {
 const mostBehindOutrun = 10_000
 
 // endWaits cancels outrun letters before they hold up mail: the destination can forget no later verdict until they settle.
-// A restart counts only the later letters that it remembers. So a destination that is full may be so with their verdicts.
 func (q *queue) endWaits(now time.Duration) {
-	for q.outrun.first != nil && (q.to.crowded || len(q.to.letters) > mostBehindOutrun || q.full && q.o.mayHaveForgottenSince(q.outrun.first.number)) {
+	for q.outrun.first != nil && q.holdsUpMail(q.outrun.first) {
 		q.o.lapse(now, q.outrun.first)
 	}
+}
+
+// holdsUpMail reports whether the verdicts behind an unsettled letter are too many for its destination.
+// A restart counts only the later letters that it remembers. So a destination that is full may be so with their verdicts.
+func (q *queue) holdsUpMail(m *message) bool {
+	return q.to.crowded || len(q.to.letters) > mostBehindOutrun || q.full && q.o.mayHaveForgottenSince(m.number)
 }
 
 // mayHaveForgottenSince reports whether outcomes that came after a record may have been forgotten.
