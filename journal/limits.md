@@ -89,7 +89,7 @@ A repeat that ends with its cancelled first try does just what it does with no f
 
 For K25, this is the node's first total loss, on the day that its clocks say. Or it is the second, and they are slow. It must number a letter before it can hear a correspondent.
 The same boot could number it again afterwards. But the id is the number at both ends, so the letter would need two, and after a further loss nobody could say under which it had left.
-That takes two total losses, which the assumptions exclude, and would turn one true failure into a delivery. It was not built.
+That takes two total losses, which the assumptions exclude, and would turn one true failure into a delivery. It [was built later](bugs/first-letter-numbered-too-low.md), for letters of the present boot.
 
 **Side.** Incoming mail comes late and marked, as its sender may have heard `delivered`. Outgoing mail fails, as its sender is there to be told.
 

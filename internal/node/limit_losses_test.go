@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -230,7 +231,7 @@ func TestLimitLostPlaceAnAlertThatHasRunOutStaysFailed(t *testing.T) {
 	})
 }
 
-func TestLimitLostPlaceOnlyTheFirstLetterThatSlowClocksNumberTooLowFails(t *testing.T) {
+func TestLettersThatSlowClocksNumberTooLowArrive(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.IgnoreOutcomes("home")
@@ -238,12 +239,10 @@ func TestLimitLostPlaceOnlyTheFirstLetterThatSlowClocksNumberTooLowFails(t *test
 	w.each(func(name identity.Name) { w.StepClock(name, -24*time.Hour) }, "home", "h1")
 	w.wipeTogether("home", "h1")
 	w.opens("home")
-	w.become(resumption, "expired", w.write(0, "m2")...)
-	w.become(resumption, "delivered", w.write(0, "m3")...)
-	w.reads(resumption, "m1", "m3")
+	w.firstLettersArrive()
 }
 
-func TestLimitLostPlaceOnlyTheFirstLetterThatAFriendsImageNumbersTooLowFails(t *testing.T) {
+func TestLettersThatAFriendsImageNumbersTooLowArrive(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.IgnoreOutcomes("home")
@@ -254,9 +253,30 @@ func TestLimitLostPlaceOnlyTheFirstLetterThatAFriendsImageNumbersTooLowFails(t *
 	w.RollbackImage("h1")
 	w.each(w.Start, "home", "h1")
 	w.opens("home")
-	w.become(resumption, "expired", w.write(0, "m2")...)
-	w.become(resumption, "delivered", w.write(0, "m3")...)
-	w.reads(resumption, "m1", "m3")
+	w.firstLettersArrive()
+}
+
+func (w *towns) firstLettersArrive() {
+	w.t.Helper()
+	var answers []*sim.Answer
+	for i, label := range []string{"m2", "m3", "m4"} {
+		offer := labelled("clinic", label, 100)
+		offer.IdempotencyKey = label[:i%2]
+		answers = append(answers, w.Send("home", offer))
+	}
+	w.Run(resumption)
+	w.restart("home")
+	w.opens("home")
+	for _, a := range answers {
+		w.become(resumption, "delivered", a.ID)
+	}
+	w.become(resumption, "delivered", w.write(0, "m5")...)
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		if list, _, err := n.Inbox(now, "", 5); len(list) != 5 || list[1].ID != answers[0].ID {
+			w.t.Errorf("the clinic has %v, and no %s: %v", list, answers[0].ID, err)
+		}
+	})
+	w.reads(resumption, "m1", "m2", "m3", "m4", "m5")
 }
 
 // A friend's old disk closes a sound node, which has just accepted a letter with no copy, while its other friend is off.

@@ -20,7 +20,6 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 		{report.LastCopy, 620001333, AtMail},  // its outcome waits for such a friend
 		{report.LastCopy, 660003300, AtAll},   // an acknowledgement outlives the record of its term
 		{report.DoneAlone, 7600302, AtAlerts}, // an expired alert is repeated after every disk is lost
-		{report.LostPlace, 4729, AtAll},       // a friend's image hides an earlier doubt
 		{report.OldImage, 736000049, AtHistory},
 		{report.LostHistory, 83000076, AtDisks},    // no friend had room
 		{report.LostHistory, 120540138, AtFriends}, // a friend added the node again while it was broken
@@ -40,6 +39,17 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 				t.Errorf("it never met %s", c.limit)
 			}
 		})
+	}
+}
+
+func TestNoLetterFailsEarlyThoughAFriendsImageHidesAnEarlierDoubt(t *testing.T) {
+	long.Test(t)
+	for dice := range uint64(4) {
+		trial := NewTrial(4729, AtAll)
+		trial.Seed += dice << 40
+		if r := trial.Run(); fails(r) || r.Report.Limits[report.LostPlace] > 0 {
+			t.Error(r)
+		}
 	}
 }
 

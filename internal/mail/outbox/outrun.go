@@ -84,6 +84,11 @@ func (o *Outbox) repeat(now time.Duration, m *message, offer *mail.Offer) {
 	if o.author.WriteOwed(now, offer.To, offer.Urgent) != nil || o.roomFor(offer) != nil {
 		return
 	}
+	o.renumber(now, m, offer.Body)
+}
+
+// renumber puts a pending letter behind all others.
+func (o *Outbox) renumber(now time.Duration, m *message, body []byte) {
 	o.dropBody(m)
 	o.unlink(now, m)
 	o.setReceipt(m, mark.Ticket{})
@@ -93,5 +98,5 @@ func (o *Outbox) repeat(now time.Duration, m *message, offer *mail.Offer) {
 	delete(o.byNumber, m.number)
 	o.live, m.to.messages = o.live-m.cost, m.to.messages-1
 	m.progress, m.standing = progress{left: m.left}, inPlace
-	o.number(now, m, offer.Body)
+	o.number(now, m, body)
 }

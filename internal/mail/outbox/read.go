@@ -47,6 +47,10 @@ func (o *Outbox) find(id string) (*message, error) {
 	m := o.withNumber(number)
 	if tag.Keyed() {
 		m = o.withKey(tag.Key())
+	} else if moved := letter.MovedTag(number); m == nil && moved.Keyed() {
+		if m = o.withKey(moved.Key()); m != nil && m.number.Boot == number.Boot {
+			tag = moved
+		}
 	}
 	if !ok {
 		return nil, mail.ErrNoSuchID

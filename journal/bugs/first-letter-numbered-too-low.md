@@ -1,0 +1,16 @@
+# A first letter expired at once on a working path (F68, KL24)
+
+**Found by** a tester, with `kl24_first_letter_expires_on_a_working_path`. A node loses its disk twice, together with its only friend, which the second time comes back from an image.
+
+**Cause.** The new term was below the lost one, so the letter's number was below its destination's last. The sender learnt that from the first answer, and failed the letter.
+
+**Fix.** Letters of this boot were offered after all of any lost term. If none to that name can have left, they are written again in order, with new numbers.
+One with no key gets a tag that spells its old number, so both ends keep its id. A replay drops the old record by that tag.
+
+**Not taken.** Setting the bit for a loss in every term that no friend has run through. A later total loss with no date would then number its letters too low.
+
+**Tests.** `TestLettersThatSlowClocksNumberTooLowArrive` and `TestLettersThatAFriendsImageNumbersTooLowArrive` replace the two that pinned the failure. The model has new numbers only for repeated keys, and was not changed.
+
+**Cost.** Such letters are written and copied twice. A destination on an earlier release shows one with no key under another id.
+
+**What it leaves.** They still fail if the sender restarts before that first answer, or if one of them has left, is of an alert, or has no key and has asked for couriers. So the judge still allows the early failure.
