@@ -11,12 +11,15 @@ type Note struct {
 	Data []byte // at most a body, and 2 KiB more
 	// Spare has it written only where no other note must give way to it.
 	Spare bool
+	// Patient has it written only once a friend has said that it has room.
+	Patient bool
 }
 
 // A NoteKey names a note. Its owner chooses it.
 type NoteKey uint64
 
-// LastingNotes is the upper half of the keys whose notes never give way to others. Their owner must keep them few.
+// LastingNotes is the upper half of the keys whose notes never give way to others, and may take the last of the room.
+// Their owner must keep them few.
 const LastingNotes = NoteKey(0x65726173) << 32
 
 // Lasting reports whether a key is one of those.

@@ -33,6 +33,7 @@ type ownLine struct {
 	offset  int64
 	size    int32
 	hadNote bool
+	freed   bool // it is a received one whose copies can no longer be the inbox's
 }
 
 var ownKinds = []client.EntryKind{client.EntrySent, client.EntryOutcome, client.EntryCancel, client.EntryAgain}
@@ -72,7 +73,7 @@ func lineOf(note mail.Note) (l line, ok bool) {
 
 // followNotes keeps the notes up to date until ctx ends. A file with no places may be an earlier release's.
 func (b *Book) followNotes(ctx context.Context, placeless bool) {
-	for ctx.Err() == nil {
+	for forRoom := time.Duration(0); ctx.Err() == nil; {
 		grown, opened := b.Growth(), b.mailbox.OutcomeGrowth()
 		if placeless {
 			err := b.noteOldErasures()
@@ -85,9 +86,10 @@ func (b *Book) followNotes(ctx context.Context, placeless bool) {
 		switch {
 		case placeless:
 		case errors.Is(err, mail.ErrDiskFull):
-			pause, end := context.WithTimeout(ctx, roomPause-retryPause)
-			awaitEither(pause, grown, nil)
-			end()
+			awaitFor(ctx, forRoom, grown, nil)
+			forRoom = min(forRoom+retryPause, roomPause-retryPause)
+		case err == nil && b.awaitsFreeing():
+			awaitFor(ctx, roomPause, grown, opened)
 		case errors.Is(err, ErrNotKept):
 			awaitEither(ctx, grown, nil)
 		case err == nil:
@@ -98,6 +100,12 @@ func (b *Book) followNotes(ctx context.Context, placeless bool) {
 		case <-time.After(retryPause):
 		}
 	}
+}
+
+func awaitFor(ctx context.Context, most time.Duration, one, other <-chan struct{}) {
+	pause, end := context.WithTimeout(ctx, most)
+	defer end()
+	awaitEither(pause, one, other)
 }
 
 func awaitEither(ctx context.Context, one, other <-chan struct{}) {
@@ -113,6 +121,9 @@ func awaitEither(ctx context.Context, one, other <-chan struct{}) {
 func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 	b.noting.Lock()
 	defer b.noting.Unlock()
+	if err := b.notePutOff(); err != nil {
+		return false, err
+	}
 	drop, add, err := b.planNotes(awaited)
 	if err != nil {
 		return false, err
@@ -150,13 +161,19 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 	if err != nil {
 		return nil, nil, err
 	}
-	newest, got := b.newest(func(key mail.NoteKey) bool { return noted[key] })
+	b.findFreed(noted)
+	newest, got := b.newest()
 	lines, spare := b.unnoted(newest, noted)
+	patient := len(lines) == 0
+	if patient { // nobody waits for these, and they may be many
+		lines, spare = slices.DeleteFunc(slices.Clone(got), func(l ownLine) bool { return noted[l.key] }), true
+		slices.Reverse(lines)
+	}
 	size := 0
 	for _, own := range lines {
 		if size < notesStep || slices.Contains(awaited, own.key) {
 			note, err := b.noteOf(own)
-			if note.Spare = spare; err != nil {
+			if note.Spare, note.Patient = spare, patient; err != nil {
 				return nil, nil, err
 			}
 			add, size = append(add, note), size+len(note.Data)

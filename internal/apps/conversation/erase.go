@@ -36,12 +36,13 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 	if err != nil {
 		return err
 	}
-	noted, outdated, err := b.noteErasure(with, doomed)
+	noted, outdated, refused, err := b.noteErasure(with, doomed)
 	if err != nil {
 		return err
 	}
 	b.mu.Lock()
 	err = erase()
+	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) || b.hasLine(key) })
 	b.mu.Unlock()
 	if err != nil {
 		if noted != nil && b.mailbox.ChangeNotes(noted, nil) != nil { // a later sweep will do it after all
@@ -49,10 +50,9 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 		}
 		return err
 	}
-	if b.oweErasure(with) != nil {
+	if errors.Join(b.putOff(refused), b.oweErasure(with)) != nil {
 		return context.Canceled
 	}
-	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return isErasure(key) || !dropped(key) })
 	if b.mailbox.ChangeNotes(append(keys, outdated...), nil) != nil && len(keys) > 0 { // outdated ones only take room
 		return context.Canceled
 	}

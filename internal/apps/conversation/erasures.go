@@ -60,6 +60,14 @@ func readErasures(notes []mail.Note) erasures {
 	return e
 }
 
+func (e *erasures) nextKey() mail.NoteKey {
+	key := erasureKeys
+	for _, note := range e.notes {
+		key = max(key, note.Key&^ofExtents+1)
+	}
+	return key
+}
+
 func (e *erasures) has(l line) bool {
 	if l.Run != 0 && e.extents.cover(extent{strandOf(l.Run, l.With), span{l.Number, l.Number}}) {
 		return true
@@ -124,19 +132,19 @@ func (b *Book) sweep() {
 }
 
 // noteErasure comes before the erasure of some lines. A lack of room does not stop that, since erasing makes room.
-// It returns the keys of its notes, and of older ones that those make needless.
-func (b *Book) noteErasure(with string, doomed func(line) bool) (noted, outdated []mail.NoteKey, _ error) {
+// It returns the keys of its notes, and of older ones that those make needless. It also returns the notes if they had no room.
+func (b *Book) noteErasure(with string, doomed func(line) bool) (noted, outdated []mail.NoteKey, refused []mail.Note, _ error) {
 	add, outdated, err := b.planErasure(with, doomed)
 	if err != nil || len(add) == 0 {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	for _, note := range add {
 		noted = append(noted, note.Key)
 	}
 	if err = b.mailbox.ChangeNotes(nil, add); errors.Is(err, mail.ErrDiskFull) {
-		return noted, nil, nil
+		return noted, nil, add, nil
 	}
-	return noted, outdated, err
+	return noted, outdated, nil, err
 }
 
 func (b *Book) planErasure(with string, doomed func(line) bool) (add []mail.Note, outdated []mail.NoteKey, _ error) {
@@ -147,9 +155,8 @@ func (b *Book) planErasure(with string, doomed func(line) bool) (add []mail.Note
 	}
 	list, hashes := b.describeErasure(with, doomed)
 	list = slices.DeleteFunc(list, b.erasures.extents.cover)
-	key, fresh := erasureKeys, gather(list)
+	key, fresh := b.erasures.nextKey(), gather(list)
 	for _, older := range b.erasures.notes {
-		key = max(key, older.Key&^ofExtents+1)
 		if older.Key&ofExtents != 0 && len(slices.DeleteFunc(parseExtents(older.Data), fresh.cover)) == 0 {
 			outdated = append(outdated, older.Key)
 		}

@@ -206,3 +206,29 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestALastingNoteIsWrittenOnFullDisks(t *testing.T) {
+	w := newWorld()
+	for _, friend := range w.Friends {
+		friend.SetFree(0)
+	}
+	w.Boot(w.Own.Memory, disk.Origin{})
+	w.Own.SetFree(0)
+	if err := w.change(nil, mail.Note{Key: mail.LastingNotes, Data: make([]byte, 100)}); err != nil || len(w.a.Keys()) != 1 {
+		t.Errorf("it has %x: %v", w.a.Keys(), err)
+	}
+}
+
+func TestAPatientNoteWaitsForAFriendsWord(t *testing.T) {
+	w := newWorld()
+	w.change(nil, mail.Note{Key: 1})
+	for _, dark := range []bool{true, false} {
+		for _, friend := range w.Friends {
+			friend.Dark = dark
+		}
+		w.Boot(w.Own.Memory, disk.Origin{})
+		if err := w.change(nil, mail.Note{Key: 2, Patient: true}); errors.Is(err, mail.ErrDiskFull) != dark {
+			t.Errorf("friends are dark: %v; it got %v", dark, err)
+		}
+	}
+}

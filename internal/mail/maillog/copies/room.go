@@ -9,8 +9,12 @@ import (
 
 // RoomAtAFriend reports whether some friend had room for that much when it last answered, or none has answered this boot.
 func (fs *Friends) RoomAtAFriend(size int) bool {
-	return fs.roster.those(func(f *friend) bool { return f.answered }) == 0 ||
-		fs.roster.those(func(f *friend) bool { return f.answered && f.hasRoom(size) }) != 0
+	return fs.roster.those(func(f *friend) bool { return f.answered }) == 0 || fs.RoomIsKnown(size)
+}
+
+// RoomIsKnown reports whether some friend had room for that much when it last answered.
+func (fs *Friends) RoomIsKnown(size int) bool {
+	return fs.roster.those(func(f *friend) bool { return f.answered && f.hasRoom(size) }) != 0
 }
 
 // Backlog describes what has yet to be Confirmed: its bytes, and how long it has waited or the links will need for it.
