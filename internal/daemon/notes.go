@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -49,4 +50,32 @@ func (d desk) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
 func (d *daemon) Term() (term string, err error) {
 	err = d.read(func(now time.Duration) error { term, err = d.node.Term(now); return err })
 	return term, err
+}
+
+// adoptStrayNotes gives the node's own conversations what was freed by people whom a catch-up has not brought back.
+func (d *daemon) adoptStrayNotes() error {
+	var strays []mail.Tray
+	err := d.read(func(now time.Duration) (err error) { strays, err = d.people.notes.Strays(d.node, now); return err })
+	for _, tray := range strays {
+		err = errors.Join(err, desk{d, mail.Person{Tray: tray}}.giveNotesToOwner())
+	}
+	return err
+}
+
+func (d desk) giveNotesToOwner() error {
+	book, err := d.own().Conversations()
+	if err != nil {
+		return err
+	}
+	keys, err := d.NoteKeys()
+	if err != nil {
+		return err
+	}
+	notes, err := d.Notes(keys)
+	if err != nil || len(notes) < len(keys) { // an erasure may be among the missing
+		return errors.Join(err, errors.New("not all notes can be read"))
+	}
+	return book.Adopt(d.Tray, notes, func(keys []mail.NoteKey) error {
+		return d.change(func(now time.Duration, done func(error)) { d.people.notes.Change(d.node, now, d.Tray, keys, nil, done) })
+	})
 }

@@ -106,7 +106,8 @@ func (d desk) remove(now time.Duration, done func(error)) {
 func (d *daemon) keepPeople(ctx context.Context) {
 	go d.people.shelf.OpenAll(d.bookOf)
 	go d.people.shelf.Keep(d.bookOf)
-	go d.eraseLeft(ctx)
+	go d.inEachTerm(ctx, d.eraseLeft)
+	go d.inEachTerm(ctx, d.adoptStrayNotes)
 	d.tellOfStrays(ctx)
 }
 
@@ -125,27 +126,35 @@ func (d *daemon) bookOf(tray mail.Tray) (*conversation.Book, error) {
 	return hers.Conversations()
 }
 
-// eraseLeft erases the conversations of those who have been removed, after the start and after each catch-up.
-func (d *daemon) eraseLeft(ctx context.Context) {
-	for erasedIn := ""; ctx.Err() == nil; {
-		var left []mail.Tray
-		term, err := erasedIn, error(nil)
-		d.locked(func() {
-			if term, err = d.node.Term(d.now); err == nil && term != erasedIn {
-				left, err = d.node.People().Left(d.now)
-			}
-		})
-		for _, tray := range left {
-			err = errors.Join(err, d.people.shelf.Erase(tray))
-		}
-		if err == nil {
-			erasedIn = term
+// inEachTerm does a job after the start and after each catch-up, until it succeeds.
+func (d *daemon) inEachTerm(ctx context.Context, job func() error) {
+	for doneIn := ""; ctx.Err() == nil; {
+		term, err := doneIn, error(nil)
+		opened := d.OutcomeGrowth()
+		d.locked(func() { term, err = d.node.Term(d.now) })
+		if err == nil && term != doneIn && job() == nil {
+			doneIn = term
 		}
 		select {
 		case <-ctx.Done():
+		case <-time.After(time.Second): // a busy node has outcomes all the time
+		}
+		select {
+		case <-ctx.Done():
+		case <-opened:
 		case <-time.After(warningPoll):
 		}
 	}
+}
+
+// eraseLeft erases the conversations of those who have been removed.
+func (d *daemon) eraseLeft() error {
+	var left []mail.Tray
+	err := d.read(func(now time.Duration) (err error) { left, err = d.node.People().Left(now); return err })
+	for _, tray := range left {
+		err = errors.Join(err, d.people.shelf.Erase(tray))
+	}
+	return err
 }
 
 // tellOfStrays has the senders of mail for nobody told, until ctx ends.

@@ -19,6 +19,14 @@ func TestEachReaderGetsAPersonsReturnedMailOnce(t *testing.T) {
 	w.writesTo(ana, "h1")
 	w.writesTo(ana, "h2")
 	w.become(resumption, "delivered", w.write(0, "m1")...)
+	firstRun := func() (run uint64) {
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			messages, _, _ := n.Inbox(now, "", 1)
+			run = messages[0].Place.Run
+		})
+		return run
+	}
+	ownRun := firstRun()
 	w.takesJust("one", "m1")
 	_, cursor := w.takes("two", 10)
 	w.covered("clinic")
@@ -35,7 +43,9 @@ func TestEachReaderGetsAPersonsReturnedMailOnce(t *testing.T) {
 	}
 	w.adds(mail.Person{Name: "ana", Tray: 8}, nil)
 	w.Start("c1")
-	w.Run(2 * resumption)
+	if w.Run(2 * resumption); firstRun() == ownRun {
+		t.Error("her mail turned up in a run that the owner's erasures may span")
+	}
 	for _, name := range both {
 		for range 2 { // a look acknowledges nothing
 			w.Do("clinic", func(n *node.Node, now time.Duration) { readers.Of(n).Inbox(now, name, "", 10) })

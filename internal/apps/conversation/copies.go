@@ -229,7 +229,7 @@ func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bo
 	}
 	maps.DeleteFunc(b.cut, func(key mail.NoteKey, _ bool) bool { return !noted[key] })
 	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return b.hasLine(key) || b.cut[key] })
-	if len(keys) == 0 {
+	if b.restored = len(keys) == 0; b.restored {
 		return noted, nil
 	} else if !now {
 		return nil, errCopying
@@ -248,6 +248,7 @@ func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bo
 		}
 	}
 	b.trouble = b.rewrite(excess{}, noLine, lost...)
+	b.restored = b.trouble == nil
 	return noted, diskError(b.trouble)
 }
 

@@ -26,6 +26,10 @@ type place struct {
 	Run    uint64 `json:"run,omitempty"`
 	Number uint64 `json:"n,omitempty"`
 	Apart  bool   `json:"apart,omitempty"` // from its run's span; see Book.apart
+	// Turn is a received message's own. A sent one has that of the last received before it, if the book knew.
+	Turn turn `json:"turn,omitzero"`
+	// Tick stands for the time of a sent message, if that is not past the last one's.
+	Tick int64 `json:"tick,omitempty"`
 }
 
 // A line is an entry on disk.
@@ -122,6 +126,9 @@ func (f file) scan(offset int64, visit func(line) bool) error {
 		l, whole := decode(text)
 		if err != nil || !whole {
 			l = line{Entry: gap.Entry, damaged: true}
+		}
+		if offset += size; l.Kind == client.EntryReceived && l.Turn == (turn{}) {
+			l.Turn = turn{0, uint64(offset)}
 		}
 		if l.size, size = size, 0; !visit(l) {
 			return nil

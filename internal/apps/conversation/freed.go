@@ -111,9 +111,7 @@ func (b *Book) noteFreed(ctx context.Context, freed map[mail.NoteKey]bool) error
 			return err
 		}
 		if err := b.stepFreed(freed); errors.Is(err, mail.ErrDiskFull) { // freeing is what makes room
-			b.mu.Lock()
 			b.grew() // so that followNotes takes over
-			b.mu.Unlock()
 			return nil
 		} else if err != nil {
 			return err

@@ -3,7 +3,6 @@ package conversation
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"harborline.example/voltmesh/client"
 )
@@ -12,23 +11,18 @@ import (
 // is newer. What is said of a sent one comes last.
 func merger(put func(line), lost []line) (_ func(line), finish func()) {
 	var sent, received, rest []line
-	began := map[uint64]time.Time{} // by run
 	for _, l := range lost {
 		switch l.Kind {
 		case client.EntrySent:
 			sent = append(sent, l)
 		case client.EntryReceived:
-			if received = append(received, l); began[l.Run].IsZero() {
-				began[l.Run] = l.At.Add(time.Duration(l.DelayS) * time.Second)
-			}
+			received = append(received, l)
 		default:
 			rest = append(rest, l)
 		}
 	}
-	slices.SortStableFunc(sent, func(a, b line) int { return a.At.Compare(b.At) })
-	slices.SortStableFunc(received, func(a, b line) int {
-		return cmp.Or(began[a.Run].Compare(began[b.Run]), cmp.Compare(a.Number, b.Number))
-	})
+	slices.SortStableFunc(sent, func(a, b line) int { return cmp.Compare(a.tick(), b.tick()) })
+	slices.SortStableFunc(received, func(a, b line) int { return a.Turn.compare(b.Turn) })
 	withSent, finishSent := interleave(put, sent)
 	withBoth, finishReceived := interleave(withSent, received)
 	return withBoth, func() {
@@ -54,10 +48,19 @@ func interleave(put func(line), lost []line) (_ func(line), finish func()) {
 	}
 }
 
-// before goes by the numbers where it can, since times are only to the second.
+// before goes by the numbers where it can, since times are only to the second, and clocks go back.
 func (l line) before(other line) bool {
-	if l.Run != 0 && l.Run == other.Run {
+	switch {
+	case l.Run != 0 && l.Run == other.Run:
 		return l.Number < other.Number
+	case l.Kind == client.EntryReceived && other.Kind == l.Kind:
+		return l.Turn.compare(other.Turn) < 0
+	case l.Kind == client.EntrySent && other.Kind == l.Kind:
+		return l.tick() <= other.tick()
+	case l.Turn.ofInbox() && other.Turn.ofInbox():
+		return l.Turn.compare(other.Turn) < 0 || l.Turn == other.Turn && l.Kind == client.EntryReceived
+	case l.Kind == client.EntryReceived && other.Kind != client.EntrySent:
+		return false
 	}
-	return other.At.After(l.At) || l.Kind == other.Kind && other.At.Equal(l.At)
+	return other.At.After(l.At)
 }

@@ -3,6 +3,7 @@ package people
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,6 +79,19 @@ func (s *Notes) refresh(n *node.Node, now time.Duration) error {
 func (s *Notes) Keys(n *node.Node, now time.Duration, tray mail.Tray) ([]mail.NoteKey, error) {
 	err := s.refresh(n, now)
 	return slices.Clone(s.keys[tray]), err
+}
+
+// Strays returns the trays that have notes, and whose people the node neither has nor is known to have removed.
+func (s *Notes) Strays(n *node.Node, now time.Duration) ([]mail.Tray, error) {
+	all, err := n.People().All(now)
+	known, failure := n.People().Left(now)
+	if err = cmp.Or(err, failure, s.refresh(n, now)); err != nil {
+		return nil, err
+	}
+	for _, person := range all {
+		known = append(known, person.Tray)
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.keys)), func(tray mail.Tray) bool { return slices.Contains(known, tray) }), nil
 }
 
 // Stored returns the node's keys for those of a person's that have notes.
