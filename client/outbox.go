@@ -24,7 +24,8 @@ const (
 // Waiting is a sent message that is not settled: it is pending or unconfirmed.
 type Waiting struct {
 	Outcome
-	AgeS       float64  `json:"age_s"` // since it was accepted
+	AgeS       float64  `json:"age_s"`           // since it was accepted
+	LeftS      float64  `json:"left_s,omitzero"` // until its deadline, while it is pending
 	WaitingFor Obstacle `json:"waiting_for"`
 }
 

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -47,16 +50,48 @@ func withPause(err error) error {
 	return err
 }
 
+// bulletinBytes is the memory that a page takes for each bulletin. The bodies are the node's own.
+const bulletinBytes = 256
+
 func (s *server) bulletins(r *http.Request) (any, error) {
 	var page bulletin.Page
 	err := poll(r, s.backend.BulletinGrowth, func() (_ bool, err error) {
-		page, err = s.backend.Bulletins(r.Form.Get("after"))
+		page, err = s.claimBulletins(r)
+		if !page.Changed { // a call that waits must keep no other waiting
+			claimOf(r).keep(0)
+		}
 		return page.Changed, err
 	})
-	return client.BulletinPage{
-		Cursor: page.Cursor, InForce: append([]string{}, page.InForce...), MaySend: page.MaySend,
-		Bulletins: convert(page.Bulletins, func(b bulletin.Bulletin) client.Bulletin {
-			return client.Bulletin{ID: b.ID, From: string(b.From), Body: b.Body, AgeS: b.Age.Seconds(), LeftS: b.Left.Seconds()}
-		}),
-	}, err
+	return bulletinPage(page), err
+}
+
+// claimBulletins holds no page while it waits for the memory.
+func (s *server) claimBulletins(r *http.Request) (bulletin.Page, error) {
+	page, err := s.backend.Bulletins(r.Form.Get("after"))
+	size := len(page.Bulletins) * bulletinBytes
+	if err != nil || size <= smallBody || claimOf(r).try(size) {
+		return page, err
+	}
+	if err := claimOf(r).take(r.Context(), size); err != nil {
+		return bulletin.Page{}, err
+	}
+	return s.backend.Bulletins(r.Form.Get("after"))
+}
+
+type bulletinPage bulletin.Page
+
+// write gives a [client.BulletinPage] one bulletin at a time, since every open page asks for it at the same moment.
+func (page bulletinPage) write(w io.Writer) {
+	io.WriteString(w, `{"bulletins":[`)
+	comma := ""
+	for _, b := range page.Bulletins {
+		one, _ := json.Marshal(client.Bulletin{ID: b.ID, From: string(b.From), Body: b.Body, AgeS: b.Age.Seconds(), LeftS: b.Left.Seconds()})
+		if _, err := fmt.Fprintf(w, "%s%s", comma, one); err != nil {
+			return
+		}
+		comma = ","
+	}
+	inForce, _ := json.Marshal(append([]string{}, page.InForce...))
+	cursor, _ := json.Marshal(page.Cursor)
+	fmt.Fprintf(w, `],"in_force":%s,"cursor":%s,"may_send":%t}`+"\n", inForce, cursor, page.MaySend)
 }

@@ -15,7 +15,10 @@ func (s *server) outbox(r *http.Request) (any, error) {
 	waiting, cursor, err := deskOf(r).Outbox(r.Form.Get("after"), outcomePage)
 	claimOf(r).keep(len(waiting) * entryBytes)
 	return client.OutboxPage{Cursor: cursor, Messages: convert(waiting, func(w mail.Waiting) client.Waiting {
-		return client.Waiting{Outcome: outcomeJSON(w.Outcome), AgeS: seconds(w.Age), WaitingFor: client.Obstacle(w.WaitingFor)}
+		if w.State != mail.Pending {
+			w.Left = 0
+		}
+		return client.Waiting{Outcome: outcomeJSON(w.Outcome), AgeS: seconds(w.Age), LeftS: seconds(w.Left), WaitingFor: client.Obstacle(w.WaitingFor)}
 	})}, err
 }
 

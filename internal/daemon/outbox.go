@@ -9,6 +9,10 @@ import (
 
 func (d desk) Outbox(after string, limit int) (waiting []mail.Waiting, cursor string, err error) {
 	err = d.read(func(now time.Duration) error {
+		if d.Tray.Personal() {
+			waiting, cursor, err = d.node.Tray(d.Tray).Outbox(now, after, limit)
+			return err
+		}
 		waiting, cursor, err = sift(d, now, after, limit, d.node.Outbox, func(w mail.Waiting) string { return w.ID })
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -121,9 +122,20 @@ func (b *Box) Ack(now time.Duration, cursor string, done func(error)) {
 
 // Outbox is like Outcomes, for the messages that are not settled.
 func (b *Box) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting, string, error) {
+	return b.outboxPage(now, after, func(from mark.Mark) ([]mail.Waiting, mark.Mark, error) { return b.outbox.Waiting(now, from, limit) })
+}
+
+// Outbox is [Box.Outbox], for what a person has written.
+func (t Tray) Outbox(now time.Duration, after string, limit int) ([]mail.Waiting, string, error) {
+	return t.box.outboxPage(now, after, func(from mark.Mark) ([]mail.Waiting, mark.Mark, error) {
+		return t.box.outbox.WaitingOf(now, t.tray, from, limit)
+	})
+}
+
+func (b *Box) outboxPage(now time.Duration, after string, read func(mark.Mark) ([]mail.Waiting, mark.Mark, error)) ([]mail.Waiting, string, error) {
 	b.wake()
 	return page(b, now, feed.Outbox, after, func(c *feed.Cursor) ([]mail.Waiting, error) {
-		list, last, err := b.outbox.Waiting(now, c[0].Floor(b.log), limit)
+		list, last, err := read(c[0].Floor(b.log))
 		*c = feed.Cursor{}
 		c[0].Move(b.log, last)
 		return list, err

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -168,12 +169,25 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 
 // Waiting returns at most limit of the messages that are not settled, from after a number, and the last one's number.
 func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []mail.Waiting, last mark.Mark, err error) {
+	return o.waitingAmong(now, o.unsettled, after, limit)
+}
+
+// WaitingOf is Waiting for one person. Its work does not grow with the others' mail.
+func (o *Outbox) WaitingOf(now time.Duration, author mail.Tray, after mark.Mark, limit int) ([]mail.Waiting, mark.Mark, error) {
+	w := o.writer(author)
+	w.sweep()
+	hers := slices.AppendSeq(slices.Clone(w.letters), maps.Keys(w.failed))
+	slices.SortFunc(hers, func(a, b *message) int { return a.number.Compare(b.number) })
+	return o.waitingAmong(now, hers, after, limit)
+}
+
+func (o *Outbox) waitingAmong(now time.Duration, letters []*message, after mark.Mark, limit int) (list []mail.Waiting, last mark.Mark, err error) {
 	if slices.ContainsFunc(o.settling, o.unsure) { // to leave it out would say that it has settled
 		return nil, after, maillog.ErrUnsure
 	}
-	i, _ := slices.BinarySearchFunc(o.unsettled, after, func(m *message, n mark.Mark) int { return m.number.Compare(n) })
-	for last = after; i < len(o.unsettled) && len(list) < limit; i++ {
-		m := o.unsettled[i]
+	i, _ := slices.BinarySearchFunc(letters, after, func(m *message, n mark.Mark) int { return m.number.Compare(n) })
+	for last = after; i < len(letters) && len(list) < limit; i++ {
+		m := letters[i]
 		if m.unsettled == nil || m.number == after {
 			continue
 		}
@@ -184,7 +198,7 @@ func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []
 		if err != nil {
 			return nil, after, err
 		}
-		list, last = append(list, mail.Waiting{Outcome: outcome, Age: max(0, o.log.Clock(now)-m.accepted), WaitingFor: m.waitingFor()}), m.number
+		list, last = append(list, mail.Waiting{Outcome: outcome, Age: max(0, o.log.Clock(now)-m.accepted), Left: max(0, m.due-o.log.Clock(now)), WaitingFor: m.waitingFor()}), m.number
 	}
 	return list, last, nil
 }
