@@ -179,7 +179,7 @@ func TestMailForNobodyGoesToTheOwnerAndItsSenderIsToldOnce(t *testing.T) {
 	home, shelter := members[0], members[1]
 	eve := home.withToken(home.do("person", "add", "eve"))
 	id := home.do("send", "--person", "eve", "ana@"+shelter.name, "stray", "--wait")
-	const notice = "This node had no person called ana when you wrote. Your message went to the node's owner."
+	const notice = "This node had no person called ana when you wrote, or that person has left since. Your message went to the node's owner."
 	if m := holdsJust(t, eve, notice).Messages[0]; m.ReplyTo != id {
 		t.Errorf("the notice is %+v", m)
 	}

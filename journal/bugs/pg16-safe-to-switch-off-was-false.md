@@ -4,6 +4,6 @@
 
 **Cause.** The words went by one message.
 
-**Fix.** They go by the whole outbox.
+**Fix.** They go by the whole outbox, and name the time left. "Send again" says to ask for couriers again, since a settled message keeps no record of that wish.
 
 **Test.** `couriers.test.js`.

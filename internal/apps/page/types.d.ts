@@ -74,6 +74,8 @@ export interface Waiting {
   to: string;
   state: string;
   age_s: number;
+  left_s?: number;
+  never_left?: boolean;
   waiting_for: string;
   couriers?: string[];
   no_courier?: string;
@@ -127,6 +129,7 @@ export interface Bulletin {
 export interface BulletinPage {
   bulletins: Bulletin[];
   cursor: string;
+  in_force: string[];
   may_send: boolean;
 }
 

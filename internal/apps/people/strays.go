@@ -58,7 +58,7 @@ func (c *Clerk) Tell(n *node.Node, now time.Duration) (again bool) {
 func notice(m mail.Message) mail.Offer {
 	return mail.Offer{
 		To: m.From, Fields: mail.Fields{Person: m.FromPerson, Type: NoticeType, ReplyTo: m.ID}, Author: mail.MarkedTray,
-		Body:           fmt.Appendf(nil, "This node had no person called %s when you wrote. Your message went to the node's owner.", m.Person),
+		Body:           fmt.Appendf(nil, "This node had no person called %s when you wrote, or that person has left since. Your message went to the node's owner.", m.Person),
 		IdempotencyKey: "no such person " + m.ID,
 	}
 }

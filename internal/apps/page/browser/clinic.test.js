@@ -153,7 +153,7 @@ test("a message that was not sent hides no newer mail, and can be sent again", a
   await arrive(7, "We need water");
   await see(page, "#peers a", "home-7", "We need water", "1 failed", "1 new");
   await page.getByRole("link", { name: "home-7" }).click();
-  await press("Send again");
+  await page.getByRole("button", { name: "Send again" }).press("Enter"); // it is where the link was, so a tap would be a double one
   await see(page, ".bubble", "Refused at first", "Delivered");
   await back();
 });

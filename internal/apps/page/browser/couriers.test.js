@@ -46,7 +46,7 @@ test("the page says what still needs the node: a message that is not carried, or
   await say(page, "Third");
   const third = page.locator(".bubble", { hasText: "Third" });
   await third.getByRole("button", { name: "Let friends carry it" }).press("Enter");
-  await see(page, ".bubble", "Third", "Safe to switch off");
+  await see(page, ".bubble", "Third", "Safe to switch off", "runs out, in 23 hours");
   await say(page, "Fourth");
   await see(page, ".bubble", "Third", "Other messages still need this node");
   await kill("harbor");

@@ -139,9 +139,12 @@ test("a phone on the Wi-Fi writes mail, cannot erase it, and is shut out when it
   await writeTo(page, "home-6");
   await say(page, "From the hall");
   await see(page, ".bubble", "Delivered");
-  agree(page);
-  await press(page, "Remove this conversation");
-  await see(page, "#compose output", "for the node's owner");
+  await page.locator("#remove").waitFor({ state: "hidden" });
+  const removal = await page.request.delete(new URL("v1/conversations/home-6", page.url()).href, {
+    headers: { Authorization: `Bearer ${token}` },
+    ignoreHTTPSErrors: true,
+  });
+  assert.match(await removal.text(), /for the node's owner/);
   await voltmesh("clinic", ["token", "revoke", "phone"]);
   await see(page, "#unlock", "Open this node");
 });

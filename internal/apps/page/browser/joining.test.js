@@ -172,6 +172,9 @@ test("the owner's link opens a second phone, and the setup link no longer does",
 
 test("a node that joins with a passphrase gives its backup", async () => {
   const cabin = await visit((await voltmesh("cabin", ["setup"])).replace("127.0.0.1", otherName), phone);
+  await cabin.getByLabel("This node's name").fill("..");
+  await cabin.getByRole("button", { name: "Next" }).click();
+  await see(cabin, "#naming output", "letters, digits and hyphens");
   await cabin.getByLabel("This node's name").fill("cabin");
   await cabin.getByRole("button", { name: "Next" }).click();
   await cabin.getByLabel("Passphrase for a backup").fill("short");
@@ -179,9 +182,29 @@ test("a node that joins with a passphrase gives its backup", async () => {
   await cabin.getByRole("button", { name: "Join" }).click();
   await see(cabin, "#join output", "at least 12");
   await cabin.getByLabel("Passphrase for a backup").fill("five random words are good");
+  // The second half of a double tap comes just as the button changes.
+  await cabin
+    .locator("#go-on")
+    .evaluate((/** @type {HTMLElement} */ button) => new MutationObserver(() => button.click()).observe(button, { childList: true }));
   const [backup] = await Promise.all([cabin.waitForEvent("download"), cabin.getByRole("button", { name: "Join" }).click()]);
   assert.match(await readFile(await backup.path(), "utf8"), /^-----BEGIN AGE ENCRYPTED FILE/);
   await inspect(cabin, "setup-backup");
   await cabin.getByRole("button", { name: "Go on" }).click();
   await see(cabin, "#links", "No friends yet");
+});
+
+test("the browser that set a node up asks before it drops its token, and the advice works on the Wi-Fi", async () => {
+  const asked = new Promise((resolve) => home.once("dialog", (dialog) => dialog.dismiss().then(() => resolve(dialog.message()))));
+  await home.getByRole("button", { name: "Sign out" }).press("Enter");
+  assert.match(await asked, /the only link/);
+  await home.reload();
+  await see(home, "#summary", "2 of 2");
+  await see(await visit(base, phone), "#unlock", "voltmesh token add");
+});
+
+test("an address that is none is refused in words", async () => {
+  const page = await visit(`${base}#voltmesh-card-v1-a`, phone);
+  await page.locator("#own-page").fill("::");
+  await page.getByRole("button", { name: "Go there" }).click();
+  await see(page, "#onward output", "This is no address");
 });

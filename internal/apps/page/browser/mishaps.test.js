@@ -36,7 +36,7 @@ test("emptying the inbox leaves an unread message with the friends", async () =>
   await goTo(page, "This node");
   agree(page);
   await press(page, "Empty the inbox");
-  await see(page, "#free output", "emptied");
+  await see(page, "#free output", "The rest waits");
   await kill("clinic");
   await start("clinic", { wiped: true });
   assert.match(await voltmesh("clinic", ["inbox"]), /Nobody has seen this/);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { ask, fresh } from "./clinic.js";
-import { browser, desktop, goTo, open, readAll, say, see, voltmesh, writeTo } from "./rig.js";
+import { browser, desktop, goTo, listen, open, readAll, say, see, voltmesh, writeTo } from "./rig.js";
 
 after(() => browser.close());
 
@@ -17,9 +17,9 @@ test("an urgent question rings at the first touch, in any section and without St
   await home.getByLabel("What to tell them").fill("Are you safe?");
   await home.getByLabel("Choices for an answer").fill("Safe / Need help / Away /");
   await home.getByRole("button", { name: "Alert them" }).press("Enter");
+  await listen(clinic);
   await clinic.evaluate(() => {
     location.hash = "#/node";
-    OscillatorNode.prototype.start = () => document.body.classList.add("rang");
   });
   await see(clinic, "#alarm", "Are you safe?");
   assert.match(await clinic.title(), /^Urgent/);
@@ -46,6 +46,17 @@ test("a question that is asked again has one card, and one answer", async () => 
 test("a choice that is typed under the question counts", async () => {
   await say(clinic, "away");
   await see(home, ".tally", "Away: 1");
+});
+
+test("another phone of the home shows the answer that stands, and its call for help rings at the asker", async () => {
+  await listen(home);
+  const other = await fresh("home");
+  await see(other, '.bubble:first-child [aria-pressed="true"]', "Away");
+  await see(other, ".bubble:first-child", "for everyone at this node");
+  await other.getByRole("button", { name: "Need help" }).first().press("Enter");
+  await see(clinic, '.bubble:first-child [aria-pressed="true"]', "Need help");
+  await see(home, "body.rang");
+  await other.close();
 });
 
 test("neither the second half of a double tap answers, nor a tap that began elsewhere", async () => {

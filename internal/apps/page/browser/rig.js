@@ -208,3 +208,16 @@ export function routeOnce(page, pattern, handle) {
   let handled = 0;
   return page.route(pattern, (route) => (handled++ === 0 ? handle(route) : route.fallback()));
 }
+
+/**
+ * Has the body get the class "rang" at the next sound.
+ * @param {Page} page
+ */
+export const listen = (page) =>
+  page.evaluate(() => {
+    const begin = OscillatorNode.prototype.start;
+    OscillatorNode.prototype.start = function (when) {
+      begin.call(this, when);
+      document.body.classList.add("rang");
+    };
+  });

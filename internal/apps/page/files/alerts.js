@@ -2,7 +2,7 @@
 
 /** @import { Alert, Recipient } from "../types.js" */
 import { call, callToStop } from "./api.js";
-import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
+import { button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
 import { outbox } from "./outbox.js";
 import { askAgain, namesByAnswer, parseChoices, ringForHelp, saveTable, tallyOf } from "./tally.js";
@@ -64,6 +64,12 @@ const mostFlagged = 20;
 /** @type {Map<string, string>} by an alert's id, why the latest try to stop it failed */
 const failedStops = new Map();
 
+/** @type {Map<string, string>} likewise for its other buttons */
+const failedActions = new Map();
+
+/** @type {Alert[]} as last drawn */
+let shown = [];
+
 /** @param {Alert} alert */
 const sizeOf = ({ unsent, pending, delivered, failed }) => unsent + pending + delivered + failed;
 
@@ -91,7 +97,10 @@ export async function refreshAlerts() {
 }
 
 /** @param {Alert[]} alerts */
-const showAlerts = (alerts) => update(part("sent-alerts"), ...alerts.map(alertCard).reverse());
+function showAlerts(alerts) {
+  shown = alerts;
+  update(part("sent-alerts"), ...alerts.map(alertCard).reverse());
+}
 
 /**
  * @param {string} label
@@ -99,18 +108,19 @@ const showAlerts = (alerts) => update(part("sent-alerts"), ...alerts.map(alertCa
  * @param {() => unknown} action
  */
 function act(label, { id }, action) {
-  return button(label, id, () =>
-    attempt("alert", async () => {
-      if (busy.has(label + id)) return;
-      busy.add(label + id);
-      try {
-        await action();
-        await refreshAlerts();
-      } finally {
-        busy.delete(label + id);
-      }
-    }),
-  );
+  return button(label, id, async () => {
+    if (busy.has(label + id)) return;
+    busy.add(label + id);
+    failedActions.delete(id);
+    try {
+      await action();
+    } catch (error) {
+      failedActions.set(id, `When you pressed “${label}”: ${explain(error)}`);
+      showAlerts(shown);
+    }
+    await refreshAlerts().catch(() => {}); // the top of the page says why
+    busy.delete(label + id);
+  });
 }
 
 /**
@@ -162,7 +172,7 @@ function stop(alert) {
   failedStops.delete(alert.id);
   return Promise.all(stillGoing(alert).map(({ id }) => callToStop(`alerts/${id}/cancel`))).catch((error) => {
     failedStops.set(alert.id, explain(error));
-    showAlerts(withCards());
+    showAlerts(shown);
   });
 }
 
@@ -171,7 +181,7 @@ function alertCard(alert) {
   const { id, unsent, pending, delivered, failed } = alert;
   const total = sizeOf(alert);
   const stoppable = stillGoing(alert).length > 0;
-  const failure = stoppable && failedStops.get(id);
+  const failure = stoppable && failedStops.has(id) ? `${failedStops.get(id)} Try again.` : failedActions.get(id);
   const doubtful = alert.recipients?.filter(({ state, reason }) => state === "failed" && reason !== "expired").length;
   const ended = doubtful === undefined ? { "failed or not confirmed": failed } : { failed: failed - doubtful, "not confirmed": doubtful };
   const rest = Object.entries({ "on the way": pending, "not sent yet": unsent, ...ended }).filter(([, n]) => n > 0);
@@ -206,7 +216,7 @@ function alertCard(alert) {
     ),
     ...tallyOf(alert),
     ...notFound(alert),
-    ...(failure ? [make("p", { class: "bad", role: "alert" }, `${failure} Try again.`)] : []),
+    ...(failure ? [make("p", { class: "bad", role: "alert" }, failure)] : []),
     make("div", { class: "actions" }, ...actions),
     ...(refusal ? [make("p", { class: "quiet" }, `The rest follow by themselves (${refusal}).`)] : []),
     ...(id === opened ? (alert.ask ? namesByAnswer : namesByState)(alert) : []),

@@ -5,13 +5,14 @@ import { alarm, showTitle } from "./alarm.js";
 import { call, Refusal, sleep, thisNode } from "./api.js";
 import { attempt, button, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
+import { awaitTurn, takeTurn } from "./turns.js";
 import { bodyOf, previewOf, textOf, timeOf } from "./words.js";
 
 const wait = 25;
 const shortWait = 2;
 const most = 1000;
 
-/** @type {(Bulletin & { at: string, until: string })[]} the newest first */
+/** @type {(Bulletin & { at: string, until: string, ends: number })[]} the newest first */
 let inForce = [];
 
 /**
@@ -74,15 +75,24 @@ export async function followBulletins(meanwhile) {
   for (let cursor = ""; ; show(), await meanwhile?.()) {
     try {
       if (cursor) {
-        const seconds = meanwhile ? shortWait : wait;
+        const wanted = meanwhile ? shortWait : wait;
+        const seconds = takeTurn(wanted) ? wanted : 0;
+        if (seconds === 0) await awaitTurn(shortWait);
         /** @type {BulletinPage} */
         const news = await call("GET", `bulletins?after=${cursor}&wait=${seconds}s`, { wait: seconds });
-        if (meanwhile && news.cursor === cursor) continue;
+        if (seconds < wait && news.cursor === cursor && news.in_force.length === inForce.length) continue;
       }
       /** @type {BulletinPage} */
       const page = await call("GET", "bulletins");
       const after = (/** @type {number} */ seconds) => new Date(Date.now() + 1000 * seconds).toISOString();
-      inForce = page.bulletins.map((each) => ({ ...asText(each), at: after(-each.age_s), until: after(each.left_s) })).reverse();
+      inForce = page.bulletins
+        .map((each) => ({
+          ...asText(each),
+          at: after(-each.age_s),
+          until: after(each.left_s),
+          ends: performance.now() + 1000 * each.left_s,
+        }))
+        .reverse();
       cursor = page.cursor;
       part("bulletin").hidden = !page.may_send;
       const fresh = inForce.find(({ id }) => !rung.has(id) && !readHere().includes(id));
@@ -99,8 +109,21 @@ export async function followBulletins(meanwhile) {
   }
 }
 
-/** The last try that had no answer. A second press repeats nothing. */
+// A node that is frozen cannot say that one has ended.
+setInterval(() => {
+  const left = inForce.filter(({ ends }) => ends > performance.now());
+  if (left.length === inForce.length) return;
+  inForce = left;
+  show();
+}, 1000);
+
+/** The last try that had no answer. A second press repeats nothing, also after a reload. */
 let unanswered = { terms: "", key: "" };
+
+const keepTyped = () => localStorage.setItem("bulletin", JSON.stringify([text.value, lifetime.value, unanswered]));
+const typed = localStorage.getItem("bulletin");
+if (typed) [text.value, lifetime.value, unanswered] = JSON.parse(typed);
+part("bulletin").addEventListener("input", keepTyped);
 
 async function send(replaces = "") {
   const body = text.value.trim();
@@ -109,6 +132,7 @@ async function send(replaces = "") {
   if (!confirm("Show this on every node of the network, and ring there?")) return "";
   const terms = `${lifetime.value} ${body}`;
   if (unanswered.terms !== terms) unanswered = { terms, key: newKey() };
+  keepTyped();
   try {
     const path = `bulletins?${lifetime.value && `for=${lifetime.value}s`}`;
     await (replaces
@@ -119,6 +143,7 @@ async function send(replaces = "") {
     throw error;
   }
   [unanswered.terms, text.value, lifetime.value] = ["", "", ""];
+  keepTyped();
   return "The node has it, and passes it to each friend that is in reach.";
 }
 

@@ -4,6 +4,7 @@
 import { call } from "./api.js";
 import { sentMessage } from "./book.js";
 import { make } from "./dom.js";
+import { span } from "./words.js";
 
 export const courierLabel = "Let friends carry it";
 
@@ -35,7 +36,7 @@ const list = new Intl.ListFormat("en");
  */
 export function courierNotes(message, tag, outbox) {
   if (!message?.couriers) return [];
-  const { to, state, couriers, no_courier } = message;
+  const { to, state, couriers, no_courier, left_s = 0 } = message;
   const note = (/** @type {string} */ tone, /** @type {string} */ word, /** @type {string} */ why) => [
     make(tag, { class: "quiet" }, make("b", { class: tone }, word), ` ${why}`),
   ];
@@ -46,7 +47,7 @@ export function courierNotes(message, tag, outbox) {
   if (no_courier === "upgrade") return note("wait", "Keep this node on.", `${to} takes nothing that friends carry until it is upgraded.`);
   if (couriers.length > 0) {
     const unless = `If ${to} has an older version or a new disk, it may wait until you are back.`;
-    const brings = `${list.format(couriers)} will bring it if ${to} is in reach before its time runs out. ${unless}`;
+    const brings = `${list.format(couriers)} will bring it if ${to} is in reach before its time runs out, in ${span(left_s)}. ${unless}`;
     const needy = [...outbox.values()].some((each) => (each.state === "pending") !== Boolean(each.couriers?.length));
     return needy ? note("wait", "Other messages still need this node.", brings) : note("good", "Safe to switch off.", brings);
   }
@@ -58,6 +59,7 @@ export function courierNotes(message, tag, outbox) {
   return note(
     "wait",
     "Keep this node on.",
-    reasons[no_courier ?? ""] ?? "No friend has it yet. They will see whom it is for, but cannot read it.",
+    reasons[no_courier ?? ""] ??
+      "No friend has it yet, and one that is full or carries no mail refuses it. They will see whom it is for, but cannot read it.",
   );
 }

@@ -90,6 +90,13 @@ export async function attempt(id, action) {
   }
 }
 
+/** Puts into the past what forms say of a node that answers again. */
+export function dateSilences() {
+  for (const output of document.querySelectorAll("output"))
+    if (output.value.includes("does not answer"))
+      output.value = output.value.replace("does not answer", "did not answer then, but does now");
+}
+
 /**
  * Makes a sentence of an error.
  * @param {unknown} error

@@ -23,6 +23,7 @@ const lapseSeconds = 3;
  * @property {string} [trouble] why the latest offer failed
  * @property {boolean} [cancelling] it is offered no more, and the node is asked to cancel it in case it has it
  * @property {boolean} [stopped] the node does not have it, and never will
+ * @property {string} [behind] once it is stopped, the id of the message that it is shown under, or ""
  * @property {boolean} [confirmed] the node has it, and it stands in for its entry until the page has that
  * @property {boolean} [unentered] the conversations could not take it, so it went as plain mail, and is still to be entered
  */
@@ -48,7 +49,7 @@ export function drafts() {
 }
 
 /** @param {Draft} draft */
-function save(draft) {
+export function save(draft) {
   localStorage.setItem(`draft ${draft.key}`, JSON.stringify(draft));
   draftEvents.dispatchEvent(new Event("change"));
 }
@@ -116,7 +117,11 @@ export const replaced = (key) => key.split("/again/")[1] ?? "";
 export function send(to, text, seconds, urgent, inPlaceOf, fields) {
   if (new Blob([fields?.type ? bytesOf(text) : text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
   const key = inPlaceOf ? `${newKey()}/again/${inPlaceOf}` : newKey();
-  save({ key, from: thisNode(), after: latestCursor, to, text, fields, urgent, until: Date.now() + 1000 * seconds });
+  try {
+    save({ key, from: thisNode(), after: latestCursor, to, text, fields, urgent, until: Date.now() + 1000 * seconds });
+  } catch (cause) {
+    throw new Error("this browser has no room for more unsent messages: wait until some have gone, and send it then", { cause });
+  }
   offerDrafts();
 }
 

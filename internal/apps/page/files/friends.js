@@ -1,7 +1,7 @@
 // Friends and their links, the split of mail between them, and swapping cards.
 
 /** @import { Code, Link, Split } from "../types.js" */
-import { call, parseName } from "./api.js";
+import { call, parseName, Refusal, sleep } from "./api.js";
 import { copy, linkedHere, offerScan, showCode } from "./codes.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 
@@ -35,14 +35,19 @@ function health({ up, address, trouble, down, loss, delay_ms: delay, queued }) {
 async function removeFriend(name) {
   if (!confirm(`Remove ${name}? The two nodes then no longer link, and you need its card to add it again.`)) return "";
   await call("DELETE", `friends/${name}`);
-  return `${name} is no longer a friend. Make a new backup of this node.`;
+  return `${name} is no longer a friend. If you keep a backup, make a new one with "voltmesh backup" on the node's machine.`;
 }
+
+/** @type {string[]} as last shown */
+let friends = [];
 
 /** @param {Link[]} links */
 export function showLinks(links) {
+  if (links.some(({ name }) => !friends.includes(name))) attempt("friend-list", () => {}); // it may be the one that was removed
+  friends = links.map(({ name }) => name);
   const rows = links.map((link) => {
     const [tone, word, details] = health(link);
-    const remove = button("Remove", link.name, () => attempt("friend-list", () => removeFriend(link.name)), "plain danger");
+    const remove = button("Remove", link.name, () => attempt("friend-list", () => removeFriend(link.name)), "plain danger needs-friends");
     remove.ariaLabel = `Remove ${link.name}`;
     return make("li", {}, make("b", {}, link.name), make("b", { class: tone }, word), make("span", { class: "quiet" }, details), remove);
   });
@@ -52,16 +57,37 @@ export function showLinks(links) {
 
 let routeTo = "";
 
+const probeSeconds = 10;
+let probing = false;
+/** The name that did not answer the latest probe. The split tells only of the first hop, which may lead nowhere. */
+let unanswered = "";
+
+/** @param {string} to */
+async function probe(to) {
+  if (probing) return;
+  probing = true;
+  unanswered = await call("GET", `trace/${to}`).then(
+    () => "",
+    (error) => (error instanceof Refusal ? to : ""),
+  );
+  await sleep(probeSeconds);
+  probing = false;
+}
+
 /** Shows the split for the name that was asked about, as it is now. */
 export async function refreshRoute() {
   const to = routeTo;
   if (!to) return;
   /** @type {Split} */
-  const { shares } = await call("GET", `split/${to}`);
+  const split = await call("GET", `split/${to}`);
   if (to !== routeTo) return;
+  if (split.shares.length > 0) probe(to);
+  else unanswered = "";
+  const shares = to === unanswered ? [] : split.shares;
+  const doubt = to === unanswered ? " It did not answer a probe, which can also happen over a very slow link." : "";
   const none =
     to === part("name").textContent ? "That is this node." : `No way to ${to} is known now. It is off, cut off, or spelt otherwise.`;
-  update(part("route-note"), shares.length > 0 ? `Messages to ${to} would now leave by:` : none);
+  update(part("route-note"), shares.length > 0 ? `Messages to ${to} would now leave by:` : none + doubt);
   const rows = shares.map(({ friend, share }) =>
     make(
       "li",
@@ -76,7 +102,7 @@ export async function refreshRoute() {
 
 /** @param {string} to */
 function askRoute(to) {
-  [routeTo, routeName.value] = [to, to];
+  [routeTo, routeName.value, unanswered] = [to, to, ""];
   update(part("route-note"), `Looking for ${to}…`);
   update(part("shares"));
   return refreshRoute();
@@ -123,12 +149,15 @@ export function openFriends(to, card) {
   }
 }
 
-onSubmit("route", () => askRoute(parseName(routeName.value)));
+onSubmit("route", () => askRoute(parseName(routeName.value).replace(/.*@/, "")));
 
 onSubmit("add", async () => {
-  /** @type {{ name: string }} */
-  const { name } = await call("POST", "friends", { body: theirCard.value });
+  /** @type {{ name: string, address?: string }} */
+  const { name, address: theirs } = await call("POST", "friends", { body: theirCard.value });
   theirCard.value = "";
+  attempt("friend-list", () => {});
+  if (!theirs && !address.value)
+    return `${name} is now a friend, but neither card has an address, so no link can come up. Fill in yours below, and give them the new card.`;
   return `${name} is now a friend. The link comes up once they have added your card too.`;
 });
 

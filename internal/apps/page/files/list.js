@@ -85,7 +85,8 @@ export function showList(open) {
 search.addEventListener("input", () => showList(current));
 
 onSubmit("full", async () => {
-  if (confirm(`Mark ${count(book.unread, "unread message")} as read? The oldest are then dropped to make room.`)) await markAllRead();
+  if (confirm(`Mark ${count(book.unread, "unread message")} as read? Read messages can be dropped to make room, the oldest first.`))
+    await markAllRead();
 });
 
 onSubmit("new", () => {

@@ -7,7 +7,7 @@ import { allUnread, book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
 import { copy } from "./codes.js";
 import { claimAddress, mayDropToken, noteLink, wasSignedOut, whose } from "./device.js";
-import { attempt, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
+import { attempt, dateSilences, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
 import { refreshInvitations } from "./invitations.js";
@@ -15,6 +15,7 @@ import { showMessages } from "./messages.js";
 import { showNode } from "./node.js";
 import { refreshOutbox } from "./outbox.js";
 import { refreshPerson } from "./person.js";
+import { learnRights } from "./rights.js";
 import { claim, inSetup, openPassing, openSetup } from "./setup.js";
 import { refreshWelcome } from "./welcome.js";
 import "./taps.js";
@@ -25,6 +26,8 @@ let started = false;
 let barred = false;
 /** The unread replies at the last look at the alerts. Another may be a call for help. */
 let replies = "";
+/** The node has not answered since a refresh got no answer. */
+let silent = false;
 let startedFor = whose();
 
 /** Reads an address such as #/messages/clinic-17. */
@@ -59,6 +62,7 @@ function show() {
   part("tabs").hidden = part("alarm").hidden = !started || barred;
   for (const link of part("tabs").querySelectorAll("a")) link.ariaCurrent = link.hash === `#/${tab}` ? "page" : null;
   const peer = section === "messages" ? name : "";
+  document.body.classList.toggle("person", isPerson());
   document.body.classList.toggle("in-thread", peer !== "");
   showMessages(peer);
 }
@@ -84,29 +88,33 @@ async function followStatus() {
   for (; ; await sleep(refreshSeconds)) await refresh();
 }
 
+async function refreshOwner() {
+  await learnRights();
+  /** @type {Status} */
+  const status = await call("GET", "status");
+  noteNode(status);
+  showNode(status);
+  showLinks(status.friends);
+  const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
+  update(part("names"), ...[...names].map((value) => make("option", { value })));
+  await refreshSection(status).then(show).finally(refreshInvitations);
+}
+
 async function refresh() {
   if (document.hidden && book.kept) return; // without conversations, only this finds urgent mail
   try {
-    if (isPerson()) {
-      await refreshPerson();
-      return show();
-    }
-    /** @type {Status} */
-    const status = await call("GET", "status");
-    noteNode(status);
-    showNode(status);
-    showLinks(status.friends);
-    const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
-    update(part("names"), ...[...names].map((value) => make("option", { value })));
-    await refreshSection(status);
-    show();
-    await refreshInvitations();
+    await (isPerson() ? refreshPerson().then(show) : refreshOwner());
+    warn("refresh", "");
+    if (silent) dateSilences();
+    silent = false;
   } catch (error) {
     if (!(error instanceof Refusal)) {
+      silent = true;
       update(part("summary"), "No word from the node");
       update(part("links"));
+      warn("status", "");
     }
-    warn("status", `${explain(error)} Trying again…`);
+    warn("refresh", `${explain(error)} Trying again…`);
   }
 }
 
@@ -135,7 +143,6 @@ async function navigate() {
   if (inSetup()) openSetup(taken);
   else if (!started && signedIn() && !barred) {
     [started, startedFor] = [true, whose()];
-    document.body.classList.toggle("person", isPerson());
     if (!isPerson()) followStatus();
     followBook(show);
     followBulletins(isPerson() ? refresh : undefined); // hundreds of phones may share the node

@@ -9,7 +9,7 @@ import { call, cancel, cancelSeconds, isPerson, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
-import { cancelDraft, draftEvents, drafts, forget, replaced, send } from "./drafts.js";
+import { cancelDraft, draftEvents, drafts, forget, replaced, save, send } from "./drafts.js";
 import { showList } from "./list.js";
 import { breakable, startOf } from "./long.js";
 import { outbox } from "./outbox.js";
@@ -100,6 +100,7 @@ function sendAgain(message, to = peer) {
   send(to, body, Number(deadline.value), message.urgent ?? false, message.id, { type, reply_to: message.reply_to });
   location.hash = `#/messages/${to}`;
   if (to === peer) showEnd();
+  return "This is a new message. If friends were to carry the old one, ask them again.";
 }
 
 /** @param {Entry} message */
@@ -127,7 +128,7 @@ const contentOf = (message) =>
 function sentBubble(message) {
   const { id, state, cancelled } = message;
   const waitingFor = outbox.get(id)?.waiting_for;
-  const item = bubble(true, contentOf(message), timeOf(message.at), describe(message, waitingFor));
+  const item = bubble(true, contentOf(message), timeOf(message.at), describe(message, outbox.get(id)));
   const waits = !state && !cancelled;
   const actions = waits ? [act("Cancel", id, () => tryToCancel(id))] : [];
   if (!state || message.reason === "unconfirmed") item.append(...courierNotes(outbox.get(id), "p", outbox));
@@ -206,6 +207,19 @@ function draftBubble(draft) {
   return item;
 }
 
+/**
+ * Drafts come last, but one that has stopped stays where it then was.
+ * @param {Entry[]} messages
+ */
+function bubblesOf(messages) {
+  const placeOf = (/** @type {Draft} */ { stopped, behind }) =>
+    !stopped ? messages.length : behind === "" ? 0 : messages.findLastIndex(({ id }) => id === behind) + 1 || messages.length;
+  const bubbles = messages.map(messageBubble);
+  const unsent = drafts().filter(({ to }) => to === peer);
+  for (const draft of unsent.sort((a, b) => placeOf(a) - placeOf(b)).reverse()) bubbles.splice(placeOf(draft), 0, draftBubble(draft));
+  return bubbles;
+}
+
 const scrolledToEnd = (height = scroller.clientHeight) => scroller.scrollHeight - scroller.scrollTop - height < 80;
 const scrollToEnd = () => scroller.scrollTo(0, scroller.scrollHeight);
 
@@ -256,11 +270,11 @@ function showThread(follow = scrolledToEnd() && part("later").hidden === true) {
     const from = Math.max(0, Math.min(all.length - shownAtOnce, first < 0 ? Infinity : first));
     range = { from, to: all.length > from + 2 * shownAtOnce ? from + shownAtOnce : Infinity };
   }
+  part("thread-gap").hidden = !book.gap;
   part("earlier").hidden = range.from === 0;
   part("later").hidden = range.to >= all.length;
   if (range.to >= all.length) range.to = Infinity;
-  const unsent = drafts().filter(({ to }) => to === peer);
-  update(part("bubbles"), ...all.slice(range.from, range.to).map(messageBubble), ...unsent.map(draftBubble));
+  update(part("bubbles"), ...bubblesOf(all.slice(range.from, range.to)));
   part("remove").hidden = all.length === 0;
   const top = opening ? 0 : scroller.scrollTop;
   const moves = opening || (follow && scroller.scrollHeight !== height);
@@ -311,7 +325,11 @@ function reopen() {
   if (peer) showThread();
 }
 
-draftEvents.addEventListener("change", () => showMessages(peer));
+draftEvents.addEventListener("change", () => {
+  const unplaced = drafts().find(({ stopped, behind }) => stopped && behind === undefined);
+  if (unplaced && book.loaded) save({ ...unplaced, behind: book.threads.get(unplaced.to)?.at(-1)?.id ?? "" });
+  else showMessages(peer);
+});
 part("compose").addEventListener("input", keepTyped);
 addEventListener("storage", ({ key, oldValue, newValue }) => {
   const sentElsewhere = key === `typed ${peer}` && newValue === null && JSON.parse(oldValue ?? "{}").text === text.value;
@@ -347,11 +365,14 @@ const photo = find("photo", HTMLInputElement);
 part("add-photo").addEventListener("click", () => photo.click());
 photo.addEventListener("change", () =>
   attempt("compose", async () => {
-    const [to, file, urgent] = [peer, photo.files?.[0], urgentBox.checked];
+    const [to, file, wish] = [peer, photo.files?.[0], urgentBox.checked];
+    const urgent = wish && !isPerson(); // hers is limited to less than a photo
     photo.value = "";
     if (!file) return;
     send(to, await shrink(file), Number(deadline.value), urgent, "", { type: "image/jpeg" });
     if (to === peer) showEnd();
+    const plain = wish && !urgent ? "A photo is too large to be urgent, so it goes as ordinary mail. " : "";
+    return plain + (text.value.trim() && "Your text does not go with the photo: press Send for that.");
   }),
 );
 

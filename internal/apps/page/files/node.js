@@ -44,7 +44,7 @@ async function giveUp(name) {
 
 /** @param {{ name: string, silent_s: number }} friend */
 function awaitedRow({ name, silent_s }) {
-  const action = button("Give up", name, () => attempt("awaited", () => giveUp(name)), "plain danger");
+  const action = button("Give up", name, () => attempt("awaited", () => giveUp(name)), "plain danger needs-friends");
   action.ariaLabel = `Give up ${name}`;
   return make("li", {}, make("span", {}, `${name} has been silent for ${span(silent_s)}.`), action);
 }
@@ -76,16 +76,17 @@ export function showNode(status) {
 
 onSubmit("free", async () => {
   if (!book.kept) return "The page has copied nothing from the inbox yet.";
-  if (
-    !confirm(
-      "Empty the inbox? A program that reads it will not get the messages that it has not read yet. Friends then keep only the newest, as far as they have room, so a lost disk can take the rest.",
-    )
-  )
-    return;
+  const cost = [
+    "What you have read stays in the conversations, until they need its room. Friends keep copies of only the newest, so a lost disk can take the rest.",
+    "Named readers and forwards still get it. A program that reads with no name does not.",
+  ];
+  if (!confirm(`Empty the inbox?\n\n${cost.join("\n\n")}`)) return;
   await call("POST", "inbox/ack-read", { wait: freeSeconds });
-  return book.unread > 0
-    ? "The inbox is emptied up to the first unread message. The rest waits until you have read that."
-    : "The inbox is emptied.";
+  /** @type {Status} */
+  const { mail } = await call("GET", "status");
+  if (mail.unread === 0 && !mail.closed) return "The inbox is emptied.";
+  const whom = `${book.unread > 0 ? "you to read the first unread message, or for " : ""}a named reader, a forward or a person at this node`;
+  return `What could go is gone. The rest waits for ${whom}: ${count(mail.unread, "message")}.`;
 });
 
 onSubmit("erase", async () => {

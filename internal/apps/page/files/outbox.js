@@ -42,7 +42,8 @@ function waitingRow(message) {
   const { id, to, age_s, waiting_for } = message;
   const stop = async () => {
     if (!confirm(`Cancel this message to ${to}?`)) return;
-    const [, word, meaning] = describe({ ...(await cancel(id, cancelSeconds)), with: to, cancelled: true });
+    const outcome = await cancel(id, cancelSeconds);
+    const [, word, meaning] = describe({ ...outcome, with: to, cancelled: true }, outcome);
     return `${word}. ${meaning.replace(": you will see here once that is known", "")}`;
   };
   return make(

@@ -1,7 +1,7 @@
 // Photos: making one fit a message, and showing what is not text.
 
 /** @import { Entry } from "../types.js" */
-import { make } from "./dom.js";
+import { button, find, make, part, update } from "./dom.js";
 
 const mostBytes = 60_000;
 const longestSide = 1280;
@@ -45,6 +45,30 @@ export async function shrink(file) {
 const addresses = new WeakMap();
 const forgotten = new FinalizationRegistry(URL.revokeObjectURL.bind(URL));
 
+/** @type {WeakSet<Entry>} */
+const broken = new WeakSet();
+
+/**
+ * @param {Entry} message
+ * @param {string} src
+ */
+function thumbnail(message, src) {
+  const excuse = make("i", {}, "A photo that cannot be shown");
+  if (broken.has(message)) return excuse;
+  const picture = make("img", { src, alt: "Photo" });
+  const enlarge = () => {
+    update(part("enlarged"), picture.cloneNode());
+    find("viewer", HTMLDialogElement).showModal();
+  };
+  const made = Object.assign(button("", message.id, enlarge, "thumbnail"), { ariaLabel: "Enlarge" });
+  picture.addEventListener("error", () => {
+    broken.add(message);
+    made.replaceWith(excuse);
+  });
+  made.append(picture);
+  return made;
+}
+
 /**
  * Returns a photo, or a link that saves any other body. Neither has a type that a browser would open as a page.
  * @param {Entry} message
@@ -58,7 +82,5 @@ export function attachment(message) {
     addresses.set(message, address);
     forgotten.register(message, address);
   }
-  return isPhoto(message)
-    ? make("img", { src: address, alt: "Photo" })
-    : make("a", { href: address, download: `${message.id}.bin` }, "Download");
+  return isPhoto(message) ? thumbnail(message, address) : make("a", { href: address, download: `${message.id}.bin` }, "Download");
 }

@@ -4,6 +4,7 @@
 import { call, Refusal, signedIn, signIn, sleep } from "./api.js";
 import { copy, linkedHere, offerScan, showCode } from "./codes.js";
 import { attempt, find, onSubmit, part } from "./dom.js";
+import { doubleTapMs } from "./taps.js";
 
 const startSeconds = 30;
 const nameInput = find("own-name", HTMLInputElement);
@@ -84,6 +85,7 @@ export async function openSetup(linked) {
 }
 
 onSubmit("naming", async () => {
+  if (/^\.+$/.test(nameInput.value)) throw new Error("a name has only letters, digits and hyphens"); // no path can hold it
   await ask("PUT", `/name/${encodeURIComponent(nameInput.value)}`);
   await refresh();
   part("ask").scrollIntoView();
@@ -96,8 +98,15 @@ certificate.addEventListener("paste", () => setTimeout(() => attempt("join", () 
 
 let joined = false;
 
+// "Go on" takes the place of "Join", and the second half of a double tap must not skip the backup.
 onSubmit("join", async () => {
   if (joined) return enter();
+  const button = find("go-on", HTMLButtonElement);
+  button.disabled = true;
+  return join().finally(() => setTimeout(() => (button.disabled = false), joined ? doubleTapMs : 0));
+});
+
+async function join() {
   // The browser chooses its token and keeps it first, so that a lost answer cannot lock the owner out.
   const token = localStorage.getItem("chosen") ?? crypto.getRandomValues(new Uint32Array(5)).join("-");
   localStorage.setItem("chosen", token);
@@ -110,7 +119,7 @@ onSubmit("join", async () => {
   const href = URL.createObjectURL(new Blob([backup.line], { type: "application/octet-stream" }));
   Object.assign(part("backup"), { href, download: `${backup.name}.backup`, hidden: false }).click();
   return `The node has joined. Check that you have the file ${backup.name}.backup, and write the passphrase down.`;
-});
+}
 
 const purposes = new Map([
   ["request", "This is a new node's request. Copy it, and send it to whoever gives out your network's names."],
@@ -126,9 +135,18 @@ export function openPassing(line) {
 
 onSubmit("pass", () => copy(passed));
 
+/** @param {string} typed */
+function parseAddress(typed) {
+  try {
+    return new URL(/^https?:\/\//i.test(typed) ? typed : `https://${typed}`);
+  } catch (cause) {
+    throw new Error("this is no address: write it as 192.168.1.1:7119, or as [fd00::1]:7119", { cause });
+  }
+}
+
 onSubmit("onward", () => {
   const typed = find("own-page", HTMLInputElement).value.trim();
-  const page = new URL(/^https?:\/\//i.test(typed) ? typed : `https://${typed}`);
+  const page = parseAddress(typed);
   if (!typed.includes("://")) {
     page.port ||= "7119";
     if (["localhost", "127.0.0.1", "[::1]"].includes(page.hostname)) page.protocol = "http:"; // the owner's own port has no TLS

@@ -1,6 +1,7 @@
 // Drops taps that land on something that the finger was not aimed at, because the page has moved.
 
-const [doubleTapMs, fingerPixels] = [1000, 40];
+export const doubleTapMs = 1000;
+const fingerPixels = 40;
 
 /** These move with the mail, and act without a question. */
 const hasty = "#bubbles button, #bulletins button";

@@ -88,16 +88,23 @@ export function obstacle(to, waitingFor) {
 
 /**
  * @param {Pick<Entry, "reason" | "cancelled" | "with"> & { state?: string }} message one that was sent
- * @param {string} [waitingFor]
+ * @param {Partial<import("../types.js").Waiting>} [waiting] what the outbox says of it
  * @returns {State}
  */
-export function describe({ state, reason, cancelled, with: to }, waitingFor) {
+export function describe({ state, reason, cancelled, with: to }, { waiting_for: waitingFor, never_left } = {}) {
   if (state === "delivered") return ["good", "Delivered", cancelled ? "It was too late to cancel it." : ""];
   if (state !== "failed" && cancelled) return ["wait", "Cancelling", ""];
   if (state !== "failed") return ["wait", "Waiting", `The node has it, and keeps trying. ${obstacle(to, waitingFor)}`];
   if (reason === "expired") {
     const never = `It never reached ${to}, and never will.`;
     return cancelled ? ["bad", "Cancelled", never] : ["bad", "Not delivered", `Time ran out. ${never}`];
+  }
+  if (reason === "unconfirmed" && never_left) {
+    return [
+      "bad",
+      "Not confirmed",
+      `${cancelled ? "It is no longer sent." : "Time ran out."} It never left this node. ${obstacle(to, waitingFor)}`,
+    ];
   }
   if (reason === "unconfirmed") {
     const why = `${cancelled ? "It is no longer sent." : "Time ran out."} ${obstacle(to, waitingFor)}`;

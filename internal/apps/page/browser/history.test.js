@@ -1,0 +1,34 @@
+// A clinic reads more than its conversations keep.
+
+import { after, test } from "node:test";
+import { ask, fresh } from "./clinic.js";
+import { browser, see } from "./rig.js";
+
+/** @import { ConversationPage } from "../types.js" */
+
+await ask("clinic", "PUT", "conversations");
+after(() => browser.close());
+
+let cursor = "";
+
+/** @param {(page: ConversationPage) => unknown} enough */
+async function readUntil(enough) {
+  for (;;) {
+    /** @type {ConversationPage} */
+    const page = await ask("clinic", "GET", `conversations?after=${cursor}`);
+    if (enough(page)) return;
+    cursor = page.cursor;
+    const ids = page.entries.filter(({ unread }) => unread).map(({ id }) => id);
+    if (ids.length > 0) await ask("clinic", "POST", "conversations/home/read", { ids });
+    else if (!page.more) for (let i = 0; i < 10; i++) await ask("home", "POST", "send/clinic?type=application/pdf", "x".repeat(64_000));
+  }
+}
+
+test("conversations that drop what was read mark the gap", async () => {
+  const hasGap = (/** @type {ConversationPage} */ page) => page.entries.some(({ kind }) => kind === "gap");
+  await readUntil(hasGap);
+  const page = await fresh();
+  await see(page, "#gap", "Some messages are not shown");
+  await page.locator("#peers a").click();
+  await see(page, "#thread-gap", "may be missing here");
+});
