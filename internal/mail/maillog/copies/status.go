@@ -75,19 +75,15 @@ func parseEnd(text string) mark.Mark {
 // Repairs rises whenever a record that was Kept may have become Copied.
 func (c *Copier) Repairs() uint64 { return c.repairs }
 
-// Keepers are the friends that hold the newest Safe batch that any holds. Those that are away don't count.
+// Keepers are the friends that hold the newest batch which is Safe or Confirmed. Those that are away don't count.
 func (c *Copier) Keepers() (names []identity.Name) {
-	if !c.logIsOpen() {
+	n := max(c.row.After(batch.Safe), c.row.After(batch.Confirmed))
+	if !c.logIsOpen() || n == 0 {
 		return nil
 	}
-	for _, b := range slices.Backward(c.row.Batches[:c.row.After(batch.Safe)]) {
-		for _, f := range c.roster.friends {
-			if b.Holders&^c.roster.away[0]&f.bit != 0 {
-				names = append(names, f.name)
-			}
-		}
-		if names != nil {
-			break
+	for _, f := range c.roster.friends {
+		if c.row.Batches[n-1].Holders&^c.roster.away[0]&f.bit != 0 {
+			names = append(names, f.name)
 		}
 	}
 	return names
@@ -98,7 +94,7 @@ func (c *Copier) Covered() bool {
 	if !c.logIsOpen() || c.row.Backlog > 0 || c.roster.those(func(f *friend) bool { return f.up && f.owes() || f.answered && !f.whole }) != 0 {
 		return false
 	}
-	return len(c.roster.friends) == 0 || !slices.ContainsFunc(c.row.Batches, func(b *batch.Batch) bool { return b.Holders&^c.roster.away[0] == 0 })
+	return !slices.ContainsFunc(c.row.Batches, func(b *batch.Batch) bool { return b.Holders&^c.roster.away[0] == 0 })
 }
 
 // FullFriends are the friends in reach that cannot take a copy, if some batch has none for that reason.
