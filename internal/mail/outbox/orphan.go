@@ -54,7 +54,7 @@ type Clocks interface {
 // BlindBoots lists those that accepted letters which left without asking, and are not settled.
 func (o *Outbox) BlindBoots() (boots []uint32) {
 	for _, m := range o.unsettled {
-		if m.unsettled != nil && m.left && (!m.asksFirst || o.Unasked) {
+		if m.unsettled != nil && m.left && (!m.asksFirst || o.Unasked || o.carrier.Stage(m) == Carried) {
 			boots = append(boots, m.number.Boot)
 		}
 	}
@@ -68,10 +68,11 @@ func (o *Outbox) cameAfter(now time.Duration, m *message, a *letter.Answer) bool
 
 // mostAge is [wire.Never] for a letter that clocks say nothing about. One of an alert is as old as the first with its key.
 func (o *Outbox) mostAge(now time.Duration, m *message) time.Duration {
-	if !m.asksFirst || (m.presumed || o.Unasked) && m.shared == 0 {
+	carried := o.carrier.Stage(m) == Carried // so it left without asking
+	if !m.asksFirst || (m.presumed || o.Unasked || carried) && m.shared == 0 {
 		return o.Clocks.AtMost(now, m.number, m.accepted)
 	}
-	if shared, _ := o.author.Shared(m.shared); !shared.Since.None() && o.mayHaveGone(Owed{Since: shared.Since}) && o.log.Key(shared.Since).Less(o.log.Key(m.number)) {
+	if shared, _ := o.author.Shared(m.shared); !shared.Since.None() && (carried || o.mayHaveGone(Owed{Since: shared.Since})) && o.log.Key(shared.Since).Less(o.log.Key(m.number)) {
 		return o.Clocks.AtMost(now, shared.Since, shared.Accepted)
 	}
 	return wire.Never
