@@ -41,6 +41,9 @@ func (m *model) keepReceipts(l uint8) {
 // hasOldBlank reports whether every request for a letter shows a blank receipt from before a catch-up, or counts as that.
 func (m *model) hasOldBlank(s *state, l uint8) bool {
 	x := &s.letters[l]
+	if m.orphans && x.blank != 0 && !s.ends[dst].blindSince(x.blank-1) { // only such runs tell which catch-ups are blind
+		return false
+	}
 	return x.blank != 0 && x.blank-1 != s.ends[dst].term && !m.bareCounts(x) && (!x.orphan || m.mayHaveTaken(s, l)) && !m.without(oldBlankIsUnknown)
 }
 

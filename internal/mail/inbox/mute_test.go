@@ -98,3 +98,12 @@ func TestAnOrphanIsNotTakenAgainBehindFriendsThatHeardNothingOfCopies(t *testing
 		}
 	}
 }
+
+func TestABlankReceiptCastsNoDoubtOnceFriendsHaveAll(t *testing.T) {
+	s := newScript(t)
+	s.hears("1 taken", take(1, 0))
+	item := take(2, 1)
+	item.Receipt = s.in.blankReceipt(s.Log.LastDurable())
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is lost"})
+	s.hears("2 taken", item)
+}

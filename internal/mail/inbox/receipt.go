@@ -15,7 +15,7 @@ import (
 //
 // A receipt for an entry has the entry's key. If the disk is lost, the letter is taken again with that as its alias, so
 // no cursor gets it twice. A blank receipt says only that the letter may be taken with no friend knowing. It stands in
-// for the friend's mark: if the disk is lost, the letter is unknown.
+// for the friend's mark: if the disk is lost before friends have all, the letter is unknown.
 
 // A receipt is a genuine one, or none.
 type receipt struct {
@@ -40,7 +40,10 @@ func (in *Inbox) readReceipt(t mark.Ticket) receipt {
 	case t.None():
 	case t == in.log.Ticket(t.Mark):
 		return receipt{t.Mark, false}
-	case t == in.blankReceipt(t.Mark):
+	case t != in.blankReceipt(t.Mark):
+	case in.log.Past.Blind() <= t.Term && in.log.Past.HasAllUpTo(t.Mark) && !in.log.Past.Unseen(t.Mark):
+		return receipt{in.log.LastDurable(), true} // friends had all before the disk was lost, so it is as good as a new one
+	default:
 		return receipt{t.Mark, true}
 	}
 	return receipt{}
