@@ -43,7 +43,7 @@ func TestAnOutcomeThatAFriendBringsBackIsDueWithItsReturn(t *testing.T) {
 	})
 }
 
-func TestAFriendThatAddsANodeAgainCastsDoubtOnlyUntilItIsRefilled(t *testing.T) {
+func TestAFriendThatAddsANodeAgainCastsNoDoubt(t *testing.T) {
 	addedAt := func(at float64) func(run) {
 		return func(r run) {
 			r.link(0, 2, 250)
@@ -53,7 +53,7 @@ func TestAFriendThatAddsANodeAgainCastsDoubtOnlyUntilItIsRefilled(t *testing.T) 
 			r.send(100, 0, 2).state(110, history.Unknown)
 		}
 	}
-	runCases(t, map[string]func(run){"ok: just before the loss": addedAt(99), "false_status: long before": addedAt(50)})
+	runCases(t, map[string]func(run){"false_status: just before the loss": addedAt(99), "false_status: long before": addedAt(50)})
 }
 
 // Node 1 and its friend 0 lose their disks at 10 s. That friend is put back at 60 s, and the other is off until 100 s.

@@ -75,14 +75,7 @@ func (j *judge) copyGone(node int, e scenario.Edge, own loss, first, last time.D
 	lacked := func(since time.Duration) bool {
 		return since >= first && since <= own.caughtUp && !j.couldCopy(node, e, resumeWithin+j.copyTime(node, e), since, own.killed)
 	}
-	// A friend that drops the node erases its copies, and any other can make that good.
-	dropped := func(spell scenario.Span) bool {
-		return spell.From >= max(0, first) && spell.From <= own.caughtUp && !slices.ContainsFunc(j.edges[node], func(other scenario.Edge) bool {
-			return j.couldCopy(node, other, resumeWithin+j.copyTime(node, other), spell.From, own.killed)
-		})
-	}
 	return slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return g.link == e.Link && lacked(g.at) }) ||
-		slices.ContainsFunc(j.unlistedBy(e), dropped) ||
 		slices.ContainsFunc(j.lives[e.Friend].losses, func(theirs loss) bool { return theirs.From <= last && lacked(theirs.To) })
 }
 
@@ -104,15 +97,7 @@ func (j *judge) strangers(link int, by time.Duration) bool {
 // lostCopy reports whether a node caught up from a loss without some friend's copy, or could not know that it had all.
 func (j *judge) lostCopy(node int, own loss) bool {
 	return own.backup || len(j.edges[node]) == 0 || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		return !j.s.Links[e.Link].Usable() || !j.strangers(e.Link, own.caughtUp) && j.copyGone(node, e, own, dawn, forever) || j.tookBack(node, e, own)
-	})
-}
-
-// tookBack reports whether a friend had dropped a node, and so erased its copies, and added it again too late to be
-// refilled before a loss. Another friend may have them all, but this one cannot say so.
-func (j *judge) tookBack(node int, e scenario.Edge, own loss) bool {
-	return slices.ContainsFunc(j.unlistedBy(e), func(spell scenario.Span) bool {
-		return spell.From >= 0 && spell.To <= own.caughtUp && !j.couldCopy(node, e, resumeWithin+j.copyTime(node, e), spell.To, own.killed)
+		return !j.s.Links[e.Link].Usable() || !j.strangers(e.Link, own.caughtUp) && j.copyGone(node, e, own, dawn, forever)
 	})
 }
 

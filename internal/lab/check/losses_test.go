@@ -244,7 +244,7 @@ func TestFriendsThatComeAndGo(t *testing.T) {
 		},
 		"false_status: a stranger's lost disk had no copy":  strangerLost,
 		"false_status: nor had that of a later friend":      func(r run) { strangerLost(r); r.fault(190, scenario.Befriend, 2) },
-		"ok: a friend has just erased its copies":           func(r run) { lost(r, 100.5, scenario.FromA) },
+		"false_status: a removed card erases nothing":       func(r run) { lost(r, 100.5, scenario.FromA) },
 		"false_status: there was time to make that good":    func(r run) { lost(r, 10, scenario.FromA) },
 		"false_status: a friend that is removed keeps them": func(r run) { lost(r, 100.5, scenario.FromB) },
 	})
