@@ -47,6 +47,9 @@ func (s Status) Warnings() []client.Warning {
 		warn("reader_stuck", text)
 	}
 	linked := slices.ContainsFunc(s.Node.Friends, func(f node.FriendStatus) bool { return f.Up })
+	if !linked && m.Withheld {
+		warn("catching_up", "the node has restarted, and shows its newest mail only once a friend has confirmed it: connect any friend")
+	}
 	if !linked {
 		warn("no_link", "no friend is connected, so no mail comes or goes")
 	}

@@ -38,7 +38,8 @@ package mail
 //   - An orderly stop helps a move only if it could be noted. That fails if the folder's disk is full, or keeps no birth
 //     times, as with overlayfs. At an upgrade it is enough that the friend has had to catch up.
 //   - A friend that lacks the node's card cannot show what it erased if it has lost a disk, removed the card under
-//     843aa44, or adds it again while the node is broken.
+//     843aa44, or adds it again after 30 days while the node is broken.
+//   - A carried letter is unknown for an earlier loss at its destination unless clocks show that it came after that.
 //   - A letter that only lacked room at the friends is sent again, unless it was just arriving, is past its deadline, or
 //     was followed by one that had a copy.
 //   - Two trips by courier take less: a friend that restarted, failed or ran 891f273, or a catch-up under an earlier release.

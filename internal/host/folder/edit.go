@@ -59,6 +59,9 @@ func create(dir string, name identity.Name, settings string) (identity.Seed, err
 		if err = checkNewcomer(dir, ""); err == nil {
 			err = Save(filepath.Join(dir, NeverRunFile), "")
 		}
+		if err == nil {
+			err = MarkNeverRun(dir)
+		}
 	}
 	if err != nil {
 		return seed, err

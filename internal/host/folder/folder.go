@@ -108,13 +108,12 @@ func Write(dir string, n Node) error {
 		KeyFile:         formatKey(n.Seed),
 		CertificateFile: n.Membership.String() + "\n",
 		TokenFile:       n.Token + "\n",
-		NeverRunFile:    "",
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), fileMode); err != nil {
 			return err
 		}
 	}
-	return nil
+	return MarkNeverRun(dir)
 }
 
 // Load reads and checks a node's folder.

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -61,4 +62,15 @@ func OverMemory(dir string) bool {
 		}
 	}
 	return false
+}
+
+// SystemBoot does not believe a container that makes up an id, since the page cache outlives that.
+func SystemBoot() string {
+	const path = "/proc/sys/kernel/random/boot_id"
+	var stat unix.Statfs_t
+	if unix.Statfs(path, &stat) != nil || stat.Type != unix.PROC_SUPER_MAGIC {
+		return ""
+	}
+	id, _ := os.ReadFile(path)
+	return strings.TrimSpace(string(id))
 }

@@ -13,3 +13,6 @@ func InMemory(string) bool { return false }
 
 // OverMemory is known only on Linux.
 func OverMemory(string) bool { return false }
+
+// SystemBoot is known only on Linux.
+func SystemBoot() string { return "" }

@@ -3,6 +3,8 @@ package store
 import (
 	"os"
 	"strings"
+
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // The name of an empty file says in which boot of the system the store was last written. After another boot the page
@@ -10,7 +12,7 @@ import (
 const kernelPrefix = "written-in-"
 
 // systemBoot is replaced by tests. It is empty if the system does not say.
-var systemBoot = readSystemBoot
+var systemBoot = folder.SystemBoot
 
 // kernelSigns returns the names of such files, of which there is normally one.
 func (f files) kernelSigns() (names []string, _ error) {

@@ -52,7 +52,8 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 	}
 	s := newStore(v.files, events)
 	s.origin, s.damage, s.logs, s.cursor.scanner = causes[cause], v.damage, maps.Clone(v.logs), v.scanner
-	s.origin.Unproven, s.origin.Whole = unproven, cause == copied && v.whole()
+	s.origin.Unproven, s.origin.Whole = unproven, cause == copied && v.whole() || cause == restored && v.outlivedFolder()
+	s.origin.MayHaveRun = cause == neverRun && folder.MayHaveRun(nodeDir)
 	s.heads.mark, s.heads.header = filepath.Join(nodeDir, MarkFile), header{cause: cause, stamp: v.header.stamp}
 	if cause > neverRun || v.header.stamp == 0 {
 		s.heads.header.stamp = 1 + rand.Uint64N(1<<62)

@@ -98,6 +98,14 @@ func (v *survey) judge() cause {
 	return trusted
 }
 
+// outlivedFolder reports whether only the node's folder was put back, as at a firmware upgrade. The store is on a disk of its
+// own, and is known to be the very files that the node wrote.
+func (v *survey) outlivedFolder() bool {
+	unsigned := *v
+	unsigned.signs = nil
+	return unsigned.judge() == trusted && v.damage == "" && v.marked() && v.header.file != fileID{} && folder.DataIsMounted(v.node)
+}
+
 // findSigns heeds a restore even in a read-only folder. The store's stamp then shows that it has done so once.
 func (v *survey) findSigns() {
 	if v.signs, v.readOnly = nil, !writable(v.node); hasSign(v.node, folder.NeverRunFile) {

@@ -40,7 +40,7 @@ func must(t testing.TB, err error) {
 func newNode(t testing.TB) string { return withSign(t, t.TempDir()) }
 
 func withSign(t testing.TB, dir string) string {
-	must(t, os.WriteFile(filepath.Join(dir, folder.NeverRunFile), nil, 0o600))
+	must(t, folder.MarkNeverRun(dir))
 	return dir
 }
 
@@ -88,7 +88,8 @@ func (r *rig) add(log string, records ...[]byte) {
 
 func (r *rig) expect(origin cause) {
 	r.t.Helper()
-	if r.Origin() != causes[origin] {
+	want := causes[origin]
+	if want.MayHaveRun = want.New && r.Origin().MayHaveRun; r.Origin() != want {
 		r.t.Fatalf("the origin is %+v (%s), not %+v", r.Origin(), r.Damage(), causes[origin])
 	}
 }

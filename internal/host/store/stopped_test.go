@@ -66,7 +66,7 @@ func TestLimitLostHistoryACopyIsNotCalledWholeIfItsStopCouldNotBeNoted(t *testin
 
 // The mark may have lost its last writes with the power.
 func TestACopyTakesTheOtherDisksPlaceOnlyInTheBootThatWroteTheMark(t *testing.T) {
-	defer func() { systemBoot = readSystemBoot }()
+	defer func() { systemBoot = folder.SystemBoot }()
 	for _, boot := range []string{"first", "second"} {
 		systemBoot = func() string { return "first" }
 		r, _ := healthy(t)

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"os"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,15 +65,4 @@ func identify(path string) (id fileID) {
 		id.born = uint64(more.Btime.Sec)*1e9 + uint64(more.Btime.Nsec)
 	}
 	return id
-}
-
-// readSystemBoot does not believe a container that makes up an id, since the page cache outlives that.
-func readSystemBoot() string {
-	const path = "/proc/sys/kernel/random/boot_id"
-	var stat unix.Statfs_t
-	if unix.Statfs(path, &stat) != nil || stat.Type != unix.PROC_SUPER_MAGIC {
-		return ""
-	}
-	id, _ := os.ReadFile(path)
-	return strings.TrimSpace(string(id))
 }

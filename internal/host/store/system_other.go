@@ -12,8 +12,6 @@ import (
 
 func syncData(file *os.File) error { return file.Sync() }
 
-func readSystemBoot() string { return "" }
-
 func dropCache(*os.File) error { return nil }
 
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }

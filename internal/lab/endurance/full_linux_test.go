@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,7 +60,7 @@ func newStoreDrive(t *testing.T, size int) *storeDrive {
 	}
 	t.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH) })
 	d := &storeDrive{finished: make(chan string, 8), ended: map[string]bool{}}
-	err := os.WriteFile(filepath.Join(dir, folder.NeverRunFile), nil, 0o600)
+	err := folder.MarkNeverRun(dir)
 	if err == nil {
 		d.Store, err = store.Open(dir, identity.Certificate{}, store.Events{Finished: func(log string) { d.finished <- log }, Broken: func(err error) { t.Error(err) }})
 	}

@@ -117,6 +117,16 @@ func (f Sources) Grew(log *maillog.Log) (grew bool) {
 	return grew
 }
 
+// Unsure reports whether Read would stop at an item that an earlier boot may have shown.
+func (s *Series[T]) Unsure(log *maillog.Log) bool {
+	for _, v := range s.Items[s.After(s.announced):] {
+		if key := v.Listed().Key; !log.Reached(s.Level, key) {
+			return !log.Fresh(key)
+		}
+	}
+	return false
+}
+
 // Read moves a cursor past each item that can be shown, the oldest first, and shows it to visit until that returns false.
 // It reports whether it stopped at an item that an earlier boot may have shown.
 func (f Sources) Read(log *maillog.Log, c *Cursor, visit func(series, i int) bool) (unsure bool) {

@@ -42,13 +42,13 @@ func (s *shelf) watch(now time.Duration) (next time.Duration) {
 	case s.writing != nil: // its end would replace the label
 		return wire.Never
 	case !s.removed:
-		l.unlisted = 0
+		l.unlisted, l.lapsed = 0, l.lapsed && (s.session == nil || s.session.behind || !s.session.used)
 	case s.watchEnd == 0:
-		s.watchEnd = now + watchLength
+		l.lapsed, s.watchEnd = s.end > 0, now+watchLength
 	case now >= s.watchEnd:
 		l.unlisted, s.watchEnd = min(l.unlisted+1, watches), now+watchLength
 	}
-	if l.unlisted != s.label.unlisted {
+	if l.unlisted != s.label.unlisted || l.lapsed != s.label.lapsed {
 		s.relabel(l)
 		return now + 1
 	}

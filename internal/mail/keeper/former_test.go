@@ -59,3 +59,28 @@ func TestAFormerFriendsShelfLastsThirtyDaysThroughRestarts(t *testing.T) {
 		t.Errorf("a catch-up is told %+v", f)
 	}
 }
+
+func TestAFormerFriendsShelfLeavesRoomForANewFriend(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	big := batch(1, 1)
+	big.Sealed = make([]byte, 400<<10)
+	before, _ := d.keeper.room(d.keeper.shelf("owner"))
+	d.ask().tell(big).sync()
+	d.keeper.SetFriends([]identity.Name{"new"})
+	if room, _ := d.keeper.room(d.keeper.shelf("new")); room != before || d.keeper.Bytes() < 400<<10 {
+		t.Errorf("it has %d of %d bytes, beside %d", room, before, d.keeper.Bytes())
+	}
+}
+
+func TestAShelfSaysThatItLapsedUntilItsOwnerIsBack(t *testing.T) {
+	d := removedOwner(t).boot(0)
+	d.behind = true
+	if d.ask().tell(Message{Verb: Mark}).sync(); !d.ask().answer.Lapsed {
+		t.Error("a restart or a catch-up has ended that")
+	}
+	d.behind = false
+	d.ask().tell(Message{Verb: Mark}).runFor(0)
+	if d.boot(0).ask().answer.Lapsed {
+		t.Error("it still says so")
+	}
+}

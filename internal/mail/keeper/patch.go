@@ -189,7 +189,10 @@ func (k *Keeper) PatchText(owner identity.Name, label []byte) []byte {
 		return nil
 	}
 	if h, held := s.batches.find(batch); held && h.size <= largest {
-		m, _ := ParseMessage(k.disk.Read(string(owner), h.index))
+		m, _ := ParseMessage(s.read(k.disk, h))
+		if s.reload {
+			k.due = 0
+		}
 		if i := slices.IndexFunc(m.Patches, func(p Patch) bool { return p.At == at }); i >= 0 {
 			return m.Patches[i].Text
 		}

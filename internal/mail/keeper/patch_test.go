@@ -69,3 +69,17 @@ func TestNothingPastAnUnfilledBatchCountsAsStored(t *testing.T) {
 		d.ask().want(3, run(1, 3))
 	}
 }
+
+func TestDamageThatAnEnclosureMeetsIsToldToTheOwner(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.ask().tell(batch(1, 2)).sync()
+	d.keeper.disk = unreadable{d}
+	d.keeper.PatchText("owner", PatchLabel(run(1, 2).Mark, 0))
+	if d.keeper.Advance(0); d.frames[len(d.frames)-1].Kind != Stale {
+		t.Error("the owner goes on counting on that copy")
+	}
+}
+
+type unreadable struct{ *desk }
+
+func (unreadable) Read(string, uint64) []byte { return nil }

@@ -28,8 +28,10 @@ func (g *Guard) advanceCatchUp(now time.Duration) {
 			g.catchUp.absentEnd = parseEnd(g.origin.End)
 		}
 		if g.catchUp.unmounted = g.origin.Unmounted; g.state.Began(local.Restored) {
-			g.catchUp.listenUntil = now + hearCallersFor
-			g.catchUp.Doubts("its backup may lack a newer friend")
+			if g.catchUp.listenUntil = now + hearCallersFor; !g.catchUp.moved { // else its own disk has all that any friend has
+				g.catchUp.restored = true
+				g.catchUp.Doubts("its backup may lack a newer friend")
+			}
 		}
 	}
 	c := g.catchUp

@@ -48,6 +48,7 @@ type catchUp struct {
 
 	unsteady bool   // some friend is not Steady
 	moved    bool   // see local.MovedWhole
+	restored bool   // its settings may lack a newer friend
 	inMemory bool   // some friend could not write as the proposal was made
 	vouched  bool   // some friend has lost nothing since it was refilled
 	reminded bool   // and has run on, so it has forgotten no term
@@ -167,7 +168,14 @@ func (f *friend) excused() bool { return f.givenUp || f.dropped || f.retired }
 
 // awaits reports whether a friend holds it up.
 func (c *catchUp) awaits(f *friend) bool {
-	return c.stage != agreed && !f.excused() && (f.owes() && (c.stage != proposing || c.stored&f.bit == 0) || c.needs(f))
+	return c.stage != agreed && !f.excused() && (f.owes() && (c.stage != proposing || c.stored&f.bit == 0) || c.needs(f) || f.outdated && c.onlyOutdated())
+}
+
+// onlyOutdated reports whether a restored node has found copies only at friends that had dropped it. It may well have run on
+// with others, and acknowledged or cancelled what those copies have.
+func (c *catchUp) onlyOutdated() bool {
+	holders := c.roster.those(func(f *friend) bool { return f.answered && !f.blank })
+	return c.restored && c.stage == asking && holders != 0 && holders&^c.roster.those(func(f *friend) bool { return f.outdated }) == 0
 }
 
 // friendless is true of a node that was restored from a backup with no friend in it. It has nothing to open with, and

@@ -27,6 +27,9 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 		closed.Cause += `, and it has no friend to ask: add one that it had, or give a revoked one's new certificate to "voltmesh announce"`
 	case g.catchUp != nil && g.catchUp.listenUntil != 0 && g.state.Began(local.Restored):
 		closed.Cause += ", and it listens some seconds for friends that are newer than its backup"
+	case g.catchUp != nil && g.catchUp.onlyOutdated():
+		closed.Cause += ", and only friends that had removed its card have copies, which may be old: connect any friend that it made later. " +
+			"If it made none, give those up, and it goes on with their copies"
 	case g.catchUp != nil && g.catchUp.awaitsDisk() && g.origin.Hidden:
 		closed.Cause = "a disk is mounted over the data/ that the node last ran on, and " + g.catchUp.Doubt + ": stop the node, unmount that disk, and run the " +
 			"node for a minute with its friends connected. Then stop it, and do not kill it, before you mount the disk again. Or, if you have done so already or have copied that data/ to the disk, delete data.unmounted in the node's folder"
@@ -34,6 +37,8 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 		closed.Cause = "the disk of data/ is not mounted, and " + g.catchUp.Doubt + mountIt
 	case g.phase == behind && g.origin.Unmounted && !g.origin.Hidden:
 		closed.Cause += ", and the disk of data/ is not mounted (if that is gone for good, delete data.mounted in the node's folder)"
+	case g.needsAWitness() && now >= g.roster.friends[0].heardAt+openAfterBoot:
+		closed.Cause = "its folder may be an image from before its first run, which any one friend can tell"
 	case closed.Cause == "":
 		closed.Cause = mail.JustStarted
 	}

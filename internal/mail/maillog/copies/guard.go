@@ -82,6 +82,9 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 	g.unproven = g.origin.Unproven && len(g.row.Batches) > 0 && !g.state.Importing
 	g.friends.SetFriends(now, friends)
 	g.friends.recall(g.origin.Holders)
+	if g.origin.MayHaveRun {
+		g.state.Circumstances, g.disk.Restate = g.state.Circumstances|local.MayHaveRun, true
+	}
 	switch {
 	case g.origin.Suspect != "":
 		g.closeAtBoot(now, g.origin.Suspect)
@@ -155,10 +158,13 @@ func (g *Guard) Advance(now time.Duration) {
 	if g.roster.watch(now) {
 		g.friends.recount()
 	}
-	if g.phase == starting {
+	if g.phase == starting && !g.needsAWitness() {
 		g.openAt = min(g.openAt, now+openAfterBoot) // from the first call, as reading the disk may have taken long
 		if now >= g.opensAt() {
 			g.phase, g.openings, g.origin, g.unproven = open, g.openings+1, disk.Origin{}, false
+			if g.state.Began(local.MayHaveRun) {
+				g.state.Circumstances, g.disk.Restate = 0, true
+			}
 		}
 	}
 	switch g.phase {
@@ -169,6 +175,9 @@ func (g *Guard) Advance(now time.Duration) {
 	}
 	g.copier.watchTold()
 }
+
+// needsAWitness reports whether a first start may be that of an image, and no friend has had its say on that.
+func (g *Guard) needsAWitness() bool { return g.state.Began(local.MayHaveRun) && !g.friends.Heard() }
 
 // opensAt is when a start ends, if no further friend is heard.
 func (g *Guard) opensAt() time.Duration {
@@ -203,7 +212,7 @@ func (g *Guard) Flush(now time.Duration, heldOff, replaying bool) (next time.Dur
 	}
 	g.lookAt = wire.Never
 	switch {
-	case g.phase == starting:
+	case g.phase == starting && !g.needsAWitness():
 		g.lookAt = g.opensAt()
 	case g.Open():
 		if g.lookAt = g.copier.flush(now, replaying); g.copier.holdsOff != heldOff {

@@ -49,6 +49,7 @@ type friend struct {
 
 	unsteady    bool // it is known to be, and stays so until this node tells it otherwise; see blind.go
 	neverSteady bool // see Friends.Linked
+	storeless   bool // its last link has said that it only relays, so no answer is worth waiting for
 
 	unlisted bool      // it was a friend before the node lost its disk, and may hold batches
 	caller   bool      // no list but its own has named it
@@ -131,7 +132,7 @@ func (r *roster) watch(now time.Duration) (changed bool) {
 	var away [copies]uint64
 	someUp, someRoom := false, false
 	for _, f := range r.friends {
-		present := f.up && (!f.owes() || now < f.movedAt+silentAfter) ||
+		present := f.up && !f.storeless && (!f.owes() || now < f.movedAt+silentAfter) ||
 			f.answered && f.viaMesh && r.wanted(now, f) && (!f.owes() || now < f.timeoutAt(now))
 		if present && !f.excused() {
 			f.goneAt = wire.Never

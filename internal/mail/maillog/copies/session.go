@@ -31,6 +31,8 @@ type session struct {
 	viaMesh  bool // it has been heard while its link was down
 	fills    bool // see keeper.Message
 	signed   bool // it has been given a signed mark of this boot
+	outdated bool // its copy is from a friendship that has ended, and the owner has not said to go on with it
+	blank    bool // it has never held anything
 	checking bool // a reply is to show that the token is still good, and that all has come
 	stream   stream.Stream
 

@@ -47,7 +47,6 @@ type Disk struct {
 const (
 	commitSize = 1 << 20
 	retryAfter = time.Second
-	noteAfter  = time.Second
 )
 
 // Open reads the disk. An empty one gets the first term of that generation. The caller fills the row.
@@ -98,11 +97,10 @@ func (d *Disk) Stuck(now time.Duration) bool {
 // Failing reports whether the last write to the node's disk failed.
 func (d *Disk) Failing() bool { return d.failing }
 
-// Remember sees to it that the next boot knows what is Safe now, with no friend to ask. The next batch will say so,
-// and a note is written only if none comes soon.
-func (d *Disk) Remember(now time.Duration) {
+// RememberBy has what is Safe now noted at that time, unless a batch says so first.
+func (d *Disk) RememberBy(at time.Duration) {
 	if d.noted < d.row.Places[batch.Safe] {
-		d.noteAt = min(d.noteAt, now+noteAfter)
+		d.noteAt = min(d.noteAt, at)
 	}
 }
 

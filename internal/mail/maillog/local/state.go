@@ -40,6 +40,7 @@ const (
 	KnownAtBoot                           // see past.Sign
 	Restored                              // see disk.Origin
 	MovedWhole                            // its disk is a copy of all that it had at an orderly stop
+	MayHaveRun                            // no catch-up has begun, and the log has never opened; see disk.Origin
 )
 
 // Began reports whether the catch-up that is under way began so.

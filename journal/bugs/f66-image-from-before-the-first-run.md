@@ -1,0 +1,15 @@
+# F66: an image from before the first run is not noticed
+
+**Found by** a tester: `image_from_before_the_first_run_is_not_noticed`. The node opened alone with an empty inbox, and what it accepted later expired early.
+
+**Cause.** `never-run` lies outside `data/`, so it comes back with the image, and emptying `data/` changes nothing.
+
+**Fix.** The file names its own birth time and the system's boot. If either differs, the first start waits until one friend has answered. The log's state keeps that through restarts.
+
+**Not chosen** (reasoned). A sign inside `data/` would be hidden by a disk that is mounted there, and helps only an owner who empties it.
+
+**Left.** An image with no friend in its settings has nobody to ask, and opens. One of a running machine's memory is like any other image.
+
+**Tests.** `TestASignOfAnotherBootMayBeAnImages`, `TestAFirstStartThatMayBeAnImagesWaitsForOneFriend`.
+
+**Cost.** A node that was prepared elsewhere, or by an earlier release, takes no mail before its first contact with a friend.
