@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,9 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // oldReceiptPrefix is what 891f273 wrote when it told of an alert by a refusal.
@@ -20,36 +25,74 @@ const oldReceiptPrefix = "refused-"
 // file causes a refusal, and never a double. If that alert is over, the refusal is its receipt.
 func checkReceipt(ctx context.Context, c *client.Client, dir, list string, body []byte) error {
 	alerts, err := sameAlerts(ctx, c, list, body)
-	if len(alerts) == 0 {
+	if err != nil {
 		return err
+	} else if len(alerts) == 0 {
+		return checkForgotten(ctx, c, dir, list, body)
 	}
 	a := alerts[len(alerts)-1]
-	if exists(filepath.Join(dir, folder.ReceiptPrefix+a.ID)) || exists(filepath.Join(dir, oldReceiptPrefix+a.ID)) {
+	if hasReceipt(dir, a.ID) {
 		return nil
 	}
-	const began = "the node began this alert for another program, or before it was restored"
 	if !isOver(a) && a.Unsent+a.Pending > 0 {
 		return fmt.Errorf("%s, and goes on with it as %s: %d have it, and %d are waiting. Nothing was sent now. To send it to everyone again, give a --key",
-			began, a.ID, a.Delivered, a.Unsent+a.Pending)
+			begunElsewhere, a.ID, a.Delivered, a.Unsent+a.Pending)
 	}
-	again := "repeat this command"
-	if folder.SaveReceipt(dir, a.ID) != nil {
-		again = "give a --key"
-	}
-	return fmt.Errorf("%s, as %s, which is over: %d have it. Nothing was sent now. To send it to everyone again, %s", began, a.ID, a.Delivered, again)
+	return refuseOnce(dir, a.ID, fmt.Sprintf(": %d have it", a.Delivered))
 }
 
-// pruneReceipts removes those of alerts that the node has forgotten. What it fails to remove waits for the next run.
+const begunElsewhere = "the node began this alert for another program, or before it was restored"
+
+func hasReceipt(dir, id string) bool {
+	return exists(filepath.Join(dir, folder.ReceiptPrefix+id)) || exists(filepath.Join(dir, oldReceiptPrefix+id))
+}
+
+func refuseOnce(dir, id, result string) error {
+	again := "repeat this command"
+	if folder.SaveReceipt(dir, id) != nil {
+		again = "give a --key"
+	}
+	return fmt.Errorf("%s, as %s, which is over%s. Nothing was sent now. To send it to everyone again, %s", begunElsewhere, id, result, again)
+}
+
+// checkForgotten is checkReceipt for an alert of which the node has only a trace.
+func checkForgotten(ctx context.Context, c *client.Client, dir, list string, body []byte) error {
+	var ids []wire.ID
+	for name := range strings.FieldsSeq(list) {
+		ids = append(ids, identity.Name(name).ID())
+	}
+	digest := mail.AlertDigest(body, slices.Values(ids))
+	forgotten, err := patiently(true, func() ([]client.ForgottenAlert, error) { return forgottenAlerts(ctx, c) })
+	for _, a := range forgotten {
+		if a.Digest == digest && !hasReceipt(dir, a.ID) {
+			return refuseOnce(dir, a.ID, "")
+		}
+	}
+	return err
+}
+
+// forgottenAlerts gives none for a node that still runs an earlier release.
+func forgottenAlerts(ctx context.Context, c *client.Client) ([]client.ForgottenAlert, error) {
+	forgotten, err := c.ForgottenAlerts(ctx)
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.StatusCode == http.StatusNotFound {
+		return nil, nil
+	}
+	return forgotten, err
+}
+
+// pruneReceipts removes those of alerts of which the node has no trace. What it fails to remove waits for the next run.
 func pruneReceipts(ctx context.Context, c *client.Client, dir string) {
 	// The files are listed first, or one that another run has just written would seem old.
 	receipts, _ := fs.Glob(os.DirFS(dir), folder.ReceiptPrefix+client.AlertPrefix+"*")
 	old, _ := fs.Glob(os.DirFS(dir), oldReceiptPrefix+client.AlertPrefix+"*")
 	alerts, err := c.Alerts(ctx)
-	if err != nil {
+	forgotten, unread := forgottenAlerts(ctx, c)
+	if err != nil || unread != nil {
 		return
 	}
 	for _, name := range append(receipts, old...) {
-		if !slices.ContainsFunc(alerts, func(a client.Alert) bool { return strings.HasSuffix(name, a.ID) }) {
+		if !slices.ContainsFunc(alerts, func(a client.Alert) bool { return strings.HasSuffix(name, a.ID) }) &&
+			!slices.ContainsFunc(forgotten, func(a client.ForgottenAlert) bool { return strings.HasSuffix(name, a.ID) }) {
 			os.Remove(filepath.Join(dir, name))
 		}
 	}

@@ -66,6 +66,8 @@ func (n *listNode) answer(r *http.Request) (status int, _ any) {
 		if !slices.Contains(n.alerts, id) {
 			n.alerts, n.untold = append(slices.Clip(n.alerts), id), true
 		}
+	case id == "forgotten-alerts":
+		return http.StatusOK, map[string]any{}
 	case !isAlert(id):
 		var all []client.Alert
 		for i := range n.alerts {

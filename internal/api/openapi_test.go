@@ -125,6 +125,7 @@ var (
 		"send":               ofAnOffer,
 		"startAlert":         append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt, mail.ErrKeyReused}, ofMail...),
 		"alerts":             ofMail,
+		"forgottenAlerts":    ofMail,
 		"alert":              append([]error{mail.ErrNoSuchAlert, mail.ErrAlertMayBeLost}, ofMail...),
 		"alertTable":         append([]error{mail.ErrNoSuchAlert}, ofMail...),
 		"addPerson":          append([]error{mail.ErrNotAdded, mail.ErrDiskFull}, ofMail...),

@@ -38,6 +38,11 @@ func (d *daemon) Alerts() (states []mail.AlertState, err error) {
 	return states, err
 }
 
+func (d *daemon) AlertTraces() (traces []mail.AlertTrace, err error) {
+	err = d.read(func(now time.Duration) error { traces, err = d.node.AlertTraces(now); return err })
+	return traces, err
+}
+
 // onceStarted lets a call wait for an ordinary start, as an offer does.
 func (d *daemon) onceStarted(call func(now time.Duration, done func(mail.AlertState, error))) (mail.AlertState, error) {
 	over := time.After(startPatience)

@@ -7,3 +7,6 @@
 **Fix.** Such names are passed on. A list that would share a failed letter is refused.
 
 **Test.** `TestACorrectedListKeepsTheFirstOnesPlace`.
+
+**The first fix was not whole.** Seed 273 of `TestDrawnRollCallsReachAllInOrderAndCountEachLatestAnswer` corrected a list twice, and the third list did not count as the first one's heir. By reading, 16 later alerts would also have had the first forgotten with its place.
+Heirs now follow the chain, and the first alert is kept while it holds a place, which can cost a 429 on a small node. `TestAListKeepsItsPlaceThroughTwoCorrectionsAndManyLaterAlerts` shows both.

@@ -7,3 +7,6 @@
 **Fix.** Such a run removes its file, and ignores Ctrl-C from then on. A refused name is printed after 30 s, with the reason.
 
 **Test.** `TestARunThatIsFinishedWithItsKeyLeavesNoFile`, and those scripts.
+
+**Behind 16 later alerts** (`FAULT_CASE=restored`), the node had forgotten the alert and the folder had lost the key, so the list went out twice. A forgotten alert now leaves its id and a digest of its text and names, which the command checks against its receipts.
+That costs one new kind of record and one call, and lasts 7 days or 1,024 other texts. `TestAForgottenAlertLeavesATraceForAWeek` shows it.

@@ -68,6 +68,7 @@ type Sender struct {
 	byMark map[mark.Mark]*alert
 	parts  map[mark.Mark]*part
 	drafts []*draft // oldest first
+	traces []trace  // likewise
 	live   int
 
 	lastLetter mark.Mark
@@ -122,6 +123,7 @@ type alert struct {
 	lastEnd                  mark.Mark // its bars reach to this note
 	expired                  []byte    // from the notes that closed it, until the log is open
 	forgotten                bool
+	restPassedOn             bool // it is closed, and no heir has ended since
 
 	// See window.go.
 	roster   *roster
@@ -255,6 +257,7 @@ func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int)
 		return err
 	}
 	for _, a := range spare { // also if there is no room yet, since that makes some
+		s.leaveTrace(now, a)
 		s.forgetAlert(now, a)
 	}
 	if !s.log.Room(outbox.NeedOf(request.Urgent), max(0, alertCost(request)-written)) {
@@ -367,7 +370,7 @@ func (s *Sender) cancelAlert(now time.Duration, a *alert) mark.Mark {
 func (s *Sender) stopAlert(now time.Duration, a *alert) (last mark.Mark) {
 	s.withdraw(a)
 	for _, other := range s.sharing(a) { // they may have passed names on to this one
-		other.idle = false
+		other.idle, other.restPassedOn = false, false
 	}
 	stop := func(m *outbox.Letter) {
 		if m.Pending() && !s.wantedBeside(a, m) {
@@ -427,7 +430,7 @@ func (s *Sender) end(now time.Duration, a *alert) (next time.Duration) {
 	// As with a refusal, it takes every friend to say that no old copy of the disk has sent them, or will. And
 	// if a friend has the alert, only a copy of its end keeps it from going on after a lost disk.
 	switch {
-	case a.unsent == 0, !s.knowsUnsent(a) && !a.hasBars, s.knowsUnsent(a) && !a.closed.None() && s.heirs(a) != nil:
+	case a.unsent == 0, !s.knowsUnsent(a) && !a.hasBars, a.restPassedOn:
 	case !s.log.Copier.Everywhere(a.ended) || !s.log.Copier.Copied(a.endedAt) && s.log.Copier.Copied(a.home):
 		s.log.Copier.Spread(now, a.ended)
 		return now + spreadAgain
@@ -452,5 +455,5 @@ func (s *Sender) closeAlert(now time.Duration, a *alert) {
 			s.paid(r)
 		}
 	}
-	a.closed = s.noteAlert(now, a, kindAlertClosed, expired).Mark
+	a.closed, a.restPassedOn = s.noteAlert(now, a, kindAlertClosed, expired).Mark, true
 }

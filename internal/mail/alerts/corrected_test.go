@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,4 +80,29 @@ func TestACorrectedListIsRefusedIfItLacksTheChoices(t *testing.T) {
 		t.Error(err)
 	}
 	s.starts(&corrected)
+}
+
+func TestAListKeepsItsPlaceThroughTwoCorrectionsAndManyLaterAlerts(t *testing.T) {
+	s, warning := newScript(t), alertTo("warning", 100)
+	s.absent = true
+	second := withoutLastName(warning)
+	third := withoutLastName(second)
+	third.ID = "third"
+	for _, a := range []*mail.Alert{alertTo("earlier", fewLetters), warning, alertTo("clear", 100), second} {
+		s.starts(a)
+		s.Wait(time.Second)
+	}
+	s.cancelAlert("warning")
+	s.starts(third)
+	s.cancelAlert(second.ID)
+	for i := range newestAlerts + 1 {
+		s.Wait(time.Minute)
+		other := alertTo(fmt.Sprint(i), 0)
+		other.Names[0] = "elsewhere"
+		s.starts(other)
+	}
+	s.offer(1, 1, time.Hour)
+	if s.letterToFar("clear").Number().Less(s.letterToFar("third").Number()) {
+		t.Error("the all-clear comes first")
+	}
 }

@@ -34,7 +34,7 @@ func (s *Sender) units() (units []unit, latestCall int) {
 // finished returns the units that nothing needs. The latest roll call outlasts all open ones, or an earlier one would pass for it.
 func (s *Sender) finished(now time.Duration) (finished []unit) {
 	open := func(a *alert) bool { return s.awaitsAnswers(now, a) && a.cancelled.None() }
-	needed := func(a *alert) bool { return open(a) || s.underWay(a) || s.placesLetters(a) }
+	needed := func(a *alert) bool { return open(a) || s.underWay(a) || s.placesLetters(a) || s.holdsPlace(a) }
 	units, latestCall := s.units()
 	for i, u := range units {
 		if !slices.ContainsFunc(u, needed) && (i != latestCall || !slices.ContainsFunc(s.list, open)) {
@@ -62,7 +62,9 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 	for _, a := range slices.Concat(finished...) {
 		cost += int64(a.cost)
 	}
-	wanted := func(a *alert) bool { return now < a.followedUntil || s.awaitsAnswers(now, a) }
+	wanted := func(a *alert) bool {
+		return now < a.followedUntil || s.awaitsAnswers(now, a) || a.unsent > 0 && s.heirs(a) != nil
+	}
 	// Nobody may have had time to read the newest.
 	watched := func(a *alert) bool { return now < a.followedUntil && (a.wasRead || a == s.list[len(s.list)-1]) }
 	for _, u := range finished {

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 func (s *script) starts(a *mail.Alert) {
@@ -64,4 +66,20 @@ func TestAFinishedAlertWhoseLettersCameFirstMakesRoom(t *testing.T) {
 	s.starts(alertTo("second", 5000))
 	s.Wait(followedFor)
 	s.starts(alertTo("third", 5000))
+}
+
+func TestAForgottenAlertLeavesATraceForAWeek(t *testing.T) {
+	s := newScript(t)
+	s.Own.Size = 1 << 20
+	for i := range newestAlerts + 1 {
+		s.starts(alertTo(fmt.Sprint(i), 0))
+		s.takeAll()
+		s.Wait(time.Minute)
+	}
+	s.churn()
+	s.restart()
+	want := mail.AlertTrace{ID: "0", Digest: mail.AlertDigest([]byte("0"), func(yield func(wire.ID) bool) { yield(identity.Name("far").ID()) })}
+	if got := s.alerts.Traces(s.Now); len(got) != 1 || got[0] != want || s.alerts.Traces(s.Now+traceLife) != nil {
+		t.Error(got)
+	}
 }

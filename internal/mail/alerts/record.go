@@ -25,6 +25,7 @@ const (
 	kindAlertForgotten
 	kindAlertProlonged // a later deadline, and a byte if it has become urgent, which a trim folds into its terms
 	kindAlertExpired   // and the places in its list of further names that have expired with no letter
+	kindAlertTrace     // no note: an id, a digest, and when it runs out
 )
 
 const (
@@ -145,11 +146,13 @@ func (s *Sender) noteAlert(now time.Duration, a *alert, kind byte, more []byte) 
 }
 
 // Live implements [maillog.User].
-func (s *Sender) Live() int { return s.live }
+func (s *Sender) Live() int { return s.live + len(s.traces)*traceCost }
 
 // Carry implements [maillog.User].
 func (s *Sender) Carry(record maillog.Record) []byte {
 	switch record.Data[0] {
+	case kindAlertTrace:
+		return s.carryTrace(record.Mark)
 	case kindAlertNames:
 		if part := s.parts[record.Mark]; part != nil {
 			return s.encodePart(part)
@@ -175,6 +178,9 @@ func (s *Sender) Carry(record maillog.Record) []byte {
 func (s *Sender) Replay(record maillog.Record) {
 	kind, r, number := record.Data[0], wire.NewReader(record.Data[1:]), record.Mark
 	switch {
+	case kind == kindAlertTrace:
+		s.replayTrace(record, r)
+		return
 	case kind < kindAlertNames || kind > kindAlertExpired:
 		return
 	case kind == kindAlertNames:

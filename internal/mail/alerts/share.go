@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/outbox"
 )
 
@@ -63,14 +64,20 @@ func (s *Sender) mayShare(request *mail.Alert) error {
 	return nil
 }
 
-// heirs returns the alerts that go on for one that has ended: those with its key that began between its start and its end.
+// heirs returns the alerts that go on for one that has ended: those with its key that began between its start and its end,
+// or the end of another such alert.
 func (s *Sender) heirs(a *alert) (heirs []*alert) {
 	if a.ended.None() {
 		return nil
 	}
+	end := s.log.Key(a.ended)
 	for _, other := range s.list[slices.Index(s.list, a)+1:] {
-		if other.body == a.body && other.ended.None() && s.log.Key(other.number).Less(s.log.Key(a.ended)) {
+		switch {
+		case other.body != a.body || heirs == nil && end.Less(s.log.Key(other.number)):
+		case other.ended.None():
 			heirs = append(heirs, other)
+		default:
+			end = mark.Max(end, s.log.Key(other.ended))
 		}
 	}
 	return heirs
@@ -79,6 +86,23 @@ func (s *Sender) heirs(a *alert) (heirs []*alert) {
 // passedOn reports whether an heir has a recipient's name too. Their letter then keeps the first alert's age, and its place in the order.
 func (s *Sender) passedOn(r recipient) bool {
 	return slices.ContainsFunc(s.heirs(r.of), func(heir *alert) bool { return !heir.lacks(r.name()) })
+}
+
+// holdsPlace reports whether an alert that has ended is the first to put a name's letter before that of another alert.
+func (s *Sender) holdsPlace(a *alert) bool {
+	heirs := s.heirs(a)
+	if a.unsent == 0 || heirs == nil {
+		return false
+	}
+	return a.has(func(r recipient) bool {
+		if !r.unsent() {
+			return false
+		}
+		owed := s.owed(r.name())
+		first := slices.IndexFunc(owed, func(r recipient) bool { return r.of.body == a.body && s.passedOn(r) })
+		heir := slices.IndexFunc(owed, func(r recipient) bool { return slices.Contains(heirs, r.of) })
+		return first >= 0 && owed[first].of == a && heir > first && slices.ContainsFunc(owed[first:heir], func(r recipient) bool { return r.of.body != a.body })
+	})
 }
 
 // sharing returns the other alerts with the same key.
