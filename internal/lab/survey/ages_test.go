@@ -2,7 +2,6 @@ package survey
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"harborline.example/voltmesh/internal/knownissue"
@@ -10,14 +9,14 @@ import (
 	"harborline.example/voltmesh/internal/long"
 )
 
-const staysLoud = 830027
-
 func TestSharedChannelsFallQuietAfterTheFaults(t *testing.T) {
 	knownissue.Expect(t, "Control traffic can stay high on shared channels")
-	p := NewPlan(staysLoud, 60)
-	p.Media = true
-	if r := p.Play(1); !r.Passed() {
-		t.Errorf("%s\n%+v", p, r.Problems)
+	for _, seed := range []uint64{830008, 830017, 830022} {
+		p := NewPlan(seed, 60)
+		p.Media = true
+		if r := p.Play(1); r.Loud > 0 {
+			t.Errorf("%s\n%+v", p, r.Problems)
+		}
 	}
 }
 
@@ -30,9 +29,6 @@ func TestAgesAreRightOnSharedMedia(t *testing.T) {
 			p := NewPlan(seed, 60)
 			p.Media = true
 			r := p.Play(1)
-			if seed == staysLoud {
-				r.Problems = slices.DeleteFunc(r.Problems, func(p Problem) bool { return p.Kind == "loud" })
-			}
 			if r.Report == nil || r.Report.Harms[report.Wrong] > 0 || onTime && !r.Passed() {
 				t.Errorf("%s\n%+v", p, r.Problems)
 			}
