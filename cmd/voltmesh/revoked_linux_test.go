@@ -110,7 +110,11 @@ func (m *member) failCalls(calls, how string, files ...string) (heal func()) {
 	tracer.Stderr = said
 	check(m.t, tracer.Start())
 	eventually(m.t, "strace", func() bool { return strings.Contains(said.String(), "attached") })
-	return func() { tracer.Process.Signal(syscall.SIGTERM); tracer.Wait() }
+	return func() {
+		tracer.Process.Signal(syscall.SIGTERM)
+		defer time.AfterFunc(5*time.Second, func() { tracer.Process.Kill() }).Stop() // strace can wait for good on a node that is just exiting
+		tracer.Wait()
+	}
 }
 
 // startFailing starts a node whose calls fail from its first moment. It does not wait for it.
