@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // pollOf polls two topics. Each letter is a notification that was sent before 1970, and a cursor lists those that were read.
@@ -53,5 +54,14 @@ func TestAStreamSkipsNothingThatCameLateAndRepeatsNoTopic(t *testing.T) {
 		if got := pollOf(t, sub, step.bulletins, step.inbox, func(s *subscription) error { return s.skip(step.since) }); got != step.want {
 			t.Errorf("%+v: got %q", step, got)
 		}
+	}
+}
+
+func TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate(t *testing.T) {
+	knownissue.Expect(t, "Phones and programs can miss or repeat mail")
+	pollOf(t, subscription{given: new(bookmarks)}, "", "ac", func(*subscription) error { return nil })
+	restarted := subscription{given: new(bookmarks)}
+	if got := pollOf(t, restarted, "", "abcd", func(s *subscription) error { return s.skip("c") }); !strings.Contains(got, "b") {
+		t.Errorf("a phone that had a and c got %q", got)
 	}
 }

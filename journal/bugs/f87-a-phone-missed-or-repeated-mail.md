@@ -9,3 +9,5 @@
 **Test.** `TestAStreamSkipsNothingThatCameLateAndRepeatsNoTopic`, and the scripts.
 
 **Cost.** The newest 1,024 bookmarks are kept, in memory. Without one, as after a restart, the id's topic goes by the log's order and the other is given whole, once. Phones that share a token share bookmarks.
+
+**Open.** With no bookmark, a letter that was overtaken just before the phone's last notification is still skipped: `TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate`. Giving the whole inbox then would ring all of it again after each restart, so that was not done.

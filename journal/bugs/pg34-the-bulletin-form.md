@@ -4,6 +4,6 @@
 
 **Cause.** The text was not kept, and ends were checked only after a call.
 
-**Fix.** The text is kept with its key, its length is checked first, and a timer ends bulletins.
+**Fix.** The text is kept (but not its key, under which a warning days later would send nothing), its length is checked first, and a timer ends bulletins.
 
 **Test.** `warnings.test.js`.

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { agree, arrive, ask, fresh, press } from "./clinic.js";
 import { bodies, browser, goTo, kill, open, phone, readAll, routeOnce, say, see, start, visit, voltmesh, writeTo } from "./rig.js";
 
@@ -96,10 +97,10 @@ test("the Wi-Fi is offered nothing that it refuses, and a person's route is her 
   const hall = await visit(`${await voltmesh("clinic", ["wifi", "on"])}#token=${token}`, phone);
   await goTo(hall, "Friends");
   await hall.getByRole("button", { name: "Remove home" }).waitFor();
-  assert.ok(await hall.locator("#route").isHidden());
+  await hall.locator("#route").waitFor({ state: "hidden" });
   await goTo(hall, "This node");
   await see(hall, "#facts", "clinic");
-  assert.ok(await hall.locator("#erase").isHidden());
+  await hall.locator("#erase").waitFor({ state: "hidden" });
 
   const page = await fresh();
   await goTo(page, "Friends");
@@ -108,7 +109,11 @@ test("the Wi-Fi is offered nothing that it refuses, and a person's route is her 
   await see(page, "#shares", "home", "100%");
 });
 
-test("no link is promised without an address, and a friend that is back is not called removed", async () => {
+test("no link is promised without an address, and a friend that is back is not called removed and has its mail", async () => {
+  const { card } = await ask("home", "GET", "card");
+  await voltmesh("clinic", ["send", "home", "Keep this", "--wait"]);
+  while (!(await ask("home", "GET", "status")).mail.covered) await sleep(50);
+  await kill("home");
   const page = await fresh();
   await page.route("**/v1/friends", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), address: "" } }));
   await page.route("**/v1/card?*", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), address: "" } }));
@@ -116,10 +121,13 @@ test("no link is promised without an address, and a friend that is back is not c
   agree(page);
   await page.getByRole("button", { name: "Remove home" }).press("Enter");
   await see(page, "#friend-list output", "no longer a friend", "voltmesh backup");
-  await page.getByLabel("Their card").fill((await ask("home", "GET", "card")).card);
+  await page.getByLabel("Their card").fill(card);
   await page.getByRole("button", { name: "Add friend" }).press("Enter");
   await see(page, "#add output", "neither card has an address");
   assert.equal(await page.locator("#friend-list output").textContent(), "");
+  await start("home", { wiped: true });
+  while (!(await ask("home", "GET", "status")).mail.caught_up) await sleep(50);
+  assert.match(await voltmesh("home", ["inbox"]), /Keep this/);
 });
 
 test("an error does not say that a node is silent once it answers", async () => {

@@ -117,12 +117,12 @@ setInterval(() => {
   show();
 }, 1000);
 
-/** The last try that had no answer. A second press repeats nothing, also after a reload. */
+/** The last try that had no answer. A second press repeats nothing. */
 let unanswered = { terms: "", key: "" };
 
-const keepTyped = () => localStorage.setItem("bulletin", JSON.stringify([text.value, lifetime.value, unanswered]));
+const keepTyped = () => localStorage.setItem("bulletin", JSON.stringify([text.value, lifetime.value]));
 const typed = localStorage.getItem("bulletin");
-if (typed) [text.value, lifetime.value, unanswered] = JSON.parse(typed);
+if (typed) [text.value, lifetime.value] = JSON.parse(typed);
 part("bulletin").addEventListener("input", keepTyped);
 
 async function send(replaces = "") {
@@ -132,7 +132,6 @@ async function send(replaces = "") {
   if (!confirm("Show this on every node of the network, and ring there?")) return "";
   const terms = `${lifetime.value} ${body}`;
   if (unanswered.terms !== terms) unanswered = { terms, key: newKey() };
-  keepTyped();
   try {
     const path = `bulletins?${lifetime.value && `for=${lifetime.value}s`}`;
     await (replaces

@@ -89,7 +89,6 @@ async function followStatus() {
 }
 
 async function refreshOwner() {
-  await learnRights();
   /** @type {Status} */
   const status = await call("GET", "status");
   noteNode(status);
@@ -143,7 +142,10 @@ async function navigate() {
   if (inSetup()) openSetup(taken);
   else if (!started && signedIn() && !barred) {
     [started, startedFor] = [true, whose()];
-    if (!isPerson()) followStatus();
+    if (!isPerson()) {
+      learnRights();
+      followStatus();
+    }
     followBook(show);
     followBulletins(isPerson() ? refresh : undefined); // hundreds of phones may share the node
     offerDrafts();

@@ -1,20 +1,24 @@
 // Hides the controls whose calls the node would refuse, as it does the owner's on the Wi-Fi.
 
-import { call, Refusal } from "./api.js";
+import { call, Refusal, sleep } from "./api.js";
 
-/** By right, a call that needs it and changes nothing, until the node has answered that. */
-const probes = new Map([
-  ["admin", "people"],
-  ["friends", "card"],
-]);
-
-export async function learnRights() {
-  for (const [right, path] of probes) {
-    const refused = await call("GET", path).then(
-      () => false,
-      (error) => (error instanceof Refusal ? error.status === 403 : Promise.reject(error)),
+/**
+ * @param {string} right
+ * @param {string} path of a call that needs it, and changes nothing
+ */
+async function learn(right, path) {
+  for (; ; await sleep(2)) {
+    const error = await call("GET", path).then(
+      () => undefined,
+      (error) => error,
     );
-    document.body.classList.toggle(`lacks-${right}`, refused);
-    probes.delete(right);
+    if (!error) return;
+    if (error instanceof Refusal) return document.body.classList.toggle(`lacks-${right}`, error.status === 403);
   }
+}
+
+/** Nothing waits for this, since a bad disk can hang these calls while the status has a warning to show. */
+export function learnRights() {
+  learn("admin", "people");
+  learn("friends", "card");
 }
