@@ -22,6 +22,13 @@ func (in *Inbox) memoryShare(verdicts int) float64 {
 	return float64(verdicts) * verdictMemory / float64(in.Memory)
 }
 
+// part is how much of the inbox so many entries and bytes take.
+func (in *Inbox) part(entries, bytes int) float64 {
+	return max(float64(bytes)/maxBytes, in.memoryShare(entries))
+}
+
+func (in *Inbox) filled() float64 { return in.part(in.unread(), in.used()) }
+
 // mayWrite reports whether there is room for a verdict with a body of that size. Only a record lets settled verdicts be
 // forgotten. So one that frees more than it takes may use the reserve, and with no body all of that.
 func (in *Inbox) mayWrite(s *source, oldest mark.Mark, need maillog.Need, size int) bool {

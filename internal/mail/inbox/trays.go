@@ -10,12 +10,15 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A person's unread mail may take trayBytes. Once all people's takes half of the inbox, it may take only leastTrayBytes.
+// A person's unread mail may take trayBytes. Once all people's takes allTraysBytes, it may take only leastTrayBytes.
 const (
 	trayBytes      = 4 << 20
 	leastTrayBytes = 32 << 10
-	// Each of her entries counts as this much more, so that short ones cannot take the node's memory.
+	allTraysBytes  = maxBytes / 2
+	// Toward trayBytes, each of her entries counts as its body and this, so that short ones cannot take the node's memory.
 	trayOverhead = 2 << 10
+	// A node that is short of room shows a tray as this full at most. Her page then frees what she has read, and warns of nothing.
+	mostPressure = 0.75
 )
 
 // shutAfter is how long a letter waits at a full tray, with all of its sender's later mail behind it.
@@ -53,7 +56,7 @@ func (t *trays) count(self identity.Name, v *verdict, sign int) {
 	if t.fills == nil {
 		t.fills = map[mail.Tray]fill{}
 	}
-	f, bytes := t.fills[v.tray], sign*(int(v.size)+trayOverhead)
+	f, bytes := t.fills[v.tray], sign*(int(v.size)+entryOverhead)
 	if f.entries, f.bytes, f.shut = f.entries+sign, f.bytes+bytes, false; sign > 0 {
 		f.newest[wire.Bit(v.from.name == self, own)] = v.Key
 	}
@@ -65,16 +68,17 @@ func (t *trays) count(self identity.Name, v *verdict, sign int) {
 	}
 }
 
-// used is the part of its share that a tray takes. Only a person's has one.
-func (t *trays) used(tray mail.Tray) float64 {
-	switch bytes := float64(t.fills[tray].bytes); {
-	case !tray.Personal():
+// trayUsed is the part of its share that a tray takes. Only a person's has one.
+func (in *Inbox) trayUsed(tray mail.Tray) float64 {
+	if !tray.Personal() {
 		return 0
-	case t.personal >= maxBytes/2:
-		return min(1, bytes/leastTrayBytes)
-	default:
-		return min(1, bytes/trayBytes)
 	}
+	f := in.trays.fills[tray]
+	used := float64(f.bytes+f.entries*(trayOverhead-entryOverhead)) / trayBytes
+	if in.trays.personal >= allTraysBytes {
+		used = float64(f.bytes) / leastTrayBytes
+	}
+	return min(1, used)
 }
 
 // sort chooses the tray of an entry whose age is that of the given time.
@@ -105,7 +109,7 @@ func (in *Inbox) shutOut(now time.Duration, v *visit) mark.Mark {
 	h := v.next()
 	tray := in.sort(h.cameAt, h.entry)
 	f := in.trays.fills[tray]
-	if f.shut = f.shut || now >= h.cameAt+shutAfter; !f.shut || in.trays.used(tray) < 1 {
+	if f.shut = f.shut || now >= h.cameAt+shutAfter; !f.shut || in.trayUsed(tray) < 1 {
 		return none
 	}
 	in.trays.fills[tray] = f
@@ -114,7 +118,7 @@ func (in *Inbox) shutOut(now time.Duration, v *visit) mark.Mark {
 
 // RoomFor reports whether a letter from the node itself has room in its tray.
 func (in *Inbox) RoomFor(now time.Duration, f mail.Fields) bool {
-	return in.trays.used(in.trayFor(now, f, 0)) < 1
+	return in.trayUsed(in.trayFor(now, f, 0)) < 1
 }
 
 // A Stamp stands for what a tray can show. The zero Stamp says nothing.
@@ -141,7 +145,17 @@ func (in *Inbox) HasPersonal() bool {
 
 // DescribeTray gives the inbox's part of a status, for any tray but the node's own.
 func (in *Inbox) DescribeTray(tray mail.Tray) mail.TrayStatus {
-	return mail.TrayStatus{Unread: in.trays.fills[tray].entries, InboxUsed: in.trays.used(tray)}
+	s := mail.TrayStatus{Unread: in.trays.fills[tray].entries, InboxUsed: in.trayUsed(tray)}
+	if s.InboxUsed > 0 { // her readers go by this to make room, and the shares add up to more than the node has
+		s.InboxUsed = max(s.InboxUsed, min(in.pressure(), mostPressure))
+	}
+	return s
+}
+
+// pressure is how much is taken of the tightest room that the trays share.
+func (in *Inbox) pressure() float64 {
+	onDisk := 2 * float64(in.used()) // the log may have as much again that is dead
+	return max(in.filled(), float64(in.trays.personal)/allTraysBytes, onDisk/(onDisk+float64(max(1, in.log.Spare()))))
 }
 
 // Entries returns all of a tray's, also those that cannot be shown yet.
