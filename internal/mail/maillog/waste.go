@@ -26,6 +26,8 @@ const (
 	// A batch takes 200 bytes of memory, however small it is. A log may have so many, and one more for so many live bytes.
 	spareBatches = 12 << 10
 	liveForBatch = 2048
+	// Bodies are not charged for memory, so the budget bounds those further batches too. It has one for so many bytes.
+	budgetForBatch = 2048
 )
 
 // A bulk is the size of a log, and of what is live in it.
@@ -42,7 +44,14 @@ func (b bulk) allowed() int { return b.live() + b.records + wasteForBrief*int(b.
 func (b bulk) wasteful() bool { return b.bytes > b.allowed() }
 
 // fragmented reports whether the index of its batches takes too much memory. That cannot wait for a friend.
-func (b bulk) fragmented() bool { return b.batches > spareBatches+b.live()/liveForBatch }
+func (b bulk) fragmented(budget int64) bool {
+	further := b.live() / liveForBatch
+	if budget != 0 {
+		further = int(min(int64(further), budget/budgetForBatch))
+	}
+	packed := 2 * (b.live() / batch.FullSize) // a round of trims may leave so many, and must gain something
+	return b.batches > max(spareBatches+further, packed+spareBatches/2)
+}
 
 // cramped is wasteful for a log with little room, on its own disk or at its friends.
 func (b bulk) cramped() bool { return b.bytes > b.live()+b.live()/8+slack/4 }
