@@ -22,5 +22,7 @@ func (h Hatch) AwaitedRoom(from identity.Name) func() bool {
 			need = maillog.Urgent
 		}
 	}
-	return func() bool { return in.Room() && in.log.Room(need, size) && in.trayUsed(tray) < 1 }
+	return func() bool {
+		return in.roomFrom(in.sources[from], need == maillog.Urgent) && in.log.Room(need, size) && in.trayUsed(tray) < 1
+	}
 }

@@ -12,6 +12,8 @@ const (
 	several = 4
 	// verdictMemory is the bytes that one takes at a start, with the index of its batch.
 	verdictMemory = 500
+	// While one other node has hogPart of a full inbox, the rest may go sparePart beyond it: each up to smallPart, or with urgent mail.
+	hogPart, sparePart, smallPart = 1.0 / 4, 1.0 / 32, 1.0 / 128
 )
 
 // memoryShare is the part of [Config.Memory] that so many verdicts take.
@@ -28,6 +30,29 @@ func (in *Inbox) part(entries, bytes int) float64 {
 }
 
 func (in *Inbox) filled() float64 { return in.part(in.unread(), in.used()) }
+
+func (in *Inbox) partOf(s *source) float64 {
+	if s == nil {
+		return 0
+	}
+	return in.part(s.unread, s.bytes)
+}
+
+// countEntry is for one that comes or goes.
+func (in *Inbox) countEntry(v *verdict, sign int) {
+	s, bytes := v.from, sign*(int(v.size)+entryOverhead)
+	in.bytes, s.bytes, s.unread = in.bytes+bytes, s.bytes+bytes, s.unread+sign
+	if s.name != in.Name && in.partOf(s) > in.partOf(in.hog) {
+		in.hog = s
+	}
+	in.trays.count(in.Name, v, sign)
+}
+
+// roomFrom sees to it that no other node's mail keeps out everybody's. The source may be nil.
+func (in *Inbox) roomFrom(s *source, hurried bool) bool {
+	filled := in.filled()
+	return filled < 1 || filled < 1+sparePart && s != in.hog && in.partOf(in.hog) >= hogPart && (hurried || in.partOf(s) < smallPart)
+}
 
 // mayWrite reports whether there is room for a verdict with a body of that size. Only a record lets settled verdicts be
 // forgotten. So one that frees more than it takes may use the reserve, and with no body all of that.
