@@ -271,7 +271,7 @@ func (m *Letter) Outcome() (letter.Verdict, mark.Mark) {
 	if m == nil || m.final == nil {
 		return 0, none
 	}
-	return m.verdict, m.final.Key
+	return plain(m.verdict), m.final.Key
 }
 
 // An Author's mail has the same limits and states as offers.

@@ -138,10 +138,11 @@ func (o *Outbox) forgetOldest(now time.Duration) {
 	l, f, clock := &o.ledger, &o.forgotten, o.log.Clock(now)
 	f.expire(clock)
 	for most := len(o.settling) + o.log.Memory(); l.finals.Len() > most; {
-		if tag := l.tag(0); tag.Keyed() {
-			f.spend(hashOf(tag), l.finals.Shared(0).verdict, clock+mail.KeyLife)
+		if tag := l.tag(0); tag.Keyed() && !l.hidden(0) {
+			f.spend(hashOf(tag), plain(l.finals.Shared(0).verdict), clock+mail.KeyLife)
 		}
 		f.upTo = mark.Max(f.upTo, l.finals.Key(0))
+		o.shelf.count(now, 0, -1)
 		to := l.forgetOldest(o.byNumber)
 		to.messages--
 		o.tidy(to)

@@ -178,6 +178,11 @@ func (l *ledger) release(i int) {
 
 func (l *ledger) struck(i int) bool { return l.finals.Shared(i).verdict == 0 }
 
+// hidden reports whether a row is that of a shelved letter which has since settled.
+func (l *ledger) hidden(i int) bool {
+	return l.finals.Shared(i).verdict == abandoned && l.finals.of(l.finals.number(i)) != i
+}
+
 // sweep also removes the lapses of letters that are neither settled nor among those given.
 func (l *ledger) sweep(unsettled map[mark.Mark]*message) {
 	l.finals.DeleteFunc(func(i int) bool {

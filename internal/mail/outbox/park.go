@@ -1,8 +1,6 @@
 package outbox
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -15,8 +13,7 @@ const parkAfter = time.Minute
 // parked are the queues of such names. It is a [post.Roster].
 type parked struct {
 	outbox *Outbox
-	queues map[wire.ID]*queue
-	sorted []wire.ID // nil if it lacks some
+	roster[*queue]
 }
 
 // park reports whether a queue that is about to run need not.
@@ -37,43 +34,23 @@ func (p *parked) park(now time.Duration, q *queue) bool {
 			return false
 		}
 	}
-	id, o := q.to.name.ID(), p.outbox
-	if p.queues[id] != nil { // another name has that ID
-		return false
+	if q.parked = p.add(q.to.name.ID(), q); q.parked {
+		q.path.Restart(q.lost)
+		p.outbox.Office.Watch(now, p)
 	}
-	if p.queues == nil {
-		p.queues = map[wire.ID]*queue{}
-	}
-	q.path.Restart(q.lost)
-	q.parked, p.queues[id], p.sorted = true, q, nil
-	o.Office.Watch(now, p)
-	return true
+	return q.parked
 }
 
 func (p *parked) remove(q *queue) {
-	q.parked = false
-	if delete(p.queues, q.to.name.ID()); len(p.queues) == 0 {
-		p.queues, p.sorted = nil, nil
+	if q.parked = false; p.drop(q.to.name.ID()) {
 		p.outbox.Office.Unwatch(p)
 	}
 }
 
-func (p *parked) Next(from wire.ID) (wire.ID, bool) {
-	if p.sorted == nil {
-		p.sorted = slices.Sorted(maps.Keys(p.queues))
-	}
-	if i, _ := slices.BinarySearch(p.sorted, from); i < len(p.sorted) {
-		return p.sorted[i], true
-	}
-	return 0, false
-}
-
 func (p *parked) SetListed(now time.Duration, id wire.ID, listed bool) {
-	if q := p.queues[id]; q != nil && listed {
+	if q := p.byID[id]; q != nil && listed {
 		q.lookAt = now
 		p.outbox.queues.Hasten(q, now)
 		p.outbox.Wake()
 	}
 }
-
-func (p *parked) Listed(wire.ID) bool { return false }

@@ -30,17 +30,28 @@ func (d Door) Ask(now time.Duration, query *Query) {
 	m := &message{bar: query.Tag.Keyed(), number: query.Number, tag: query.Tag, to: d.o.destination(query.To), unsettled: &unsettled{accepted: query.Accepted}}
 	q := d.o.queue(m.to)
 	query.message, q.queries = m, append(q.queries, query)
+	d.o.askAside(now, m)
+}
+
+// askAside queues a message that has no record.
+func (o *Outbox) askAside(now time.Duration, m *message) {
+	q := o.queue(m.to)
 	q.brief = q.brief || q.usedAt == 0
 	q.cancelled.push(m)
-	d.o.ask(now, m)
+	o.ask(now, m)
+}
+
+func (o *Outbox) stopAsking(m *message) {
+	o.queues.Hasten(m.to.queue, 0)
+	m.chain.remove(m)
+	m.final = &event{}
 }
 
 // Withdraw ends a query.
 func (d Door) Withdraw(query *Query) {
-	m := query.message
-	d.o.queues.Hasten(m.to.queue, 0)
-	m.chain.remove(m)
-	m.final, m.to.queue.queries = &event{}, slices.DeleteFunc(m.to.queue.queries, func(other *Query) bool { return other == query })
+	d.o.stopAsking(query.message)
+	q := query.message.to.queue
+	q.queries = slices.DeleteFunc(q.queries, func(other *Query) bool { return other == query })
 }
 
 // hearQuery takes a report that is on no letter.

@@ -79,7 +79,7 @@ func (o *Outbox) unconfirmed(m *message) mail.Outcome {
 }
 
 func stateOf(verdict letter.Verdict) (mail.State, mail.Reason) {
-	switch verdict {
+	switch plain(verdict) {
 	case abandoned:
 		return mail.Failed, mail.Unconfirmed
 	case letter.Taken:
@@ -142,7 +142,9 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 	listed := *c
 	unsure := o.ledger.feed().Read(o.log, c, func(series, i int) bool {
 		var m *message
-		if series == finals {
+		if series == finals && o.ledger.hidden(i) {
+			return true
+		} else if series == finals {
 			m = o.ledger.letter(i)
 		} else if m = o.withNumber(o.ledger.lapses.number(i)); m == nil {
 			return true
@@ -151,7 +153,7 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(o.log, &late.Item) {
 			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
 		}
-		if (series == lapses || m.verdict != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(o.log, &m.final.Item)) {
+		if (series == lapses || plain(m.verdict) != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(o.log, &m.final.Item)) {
 			list = append(list, o.outcome(m, series))
 		}
 		if len(list) > limit && before > 0 { // the two go on the next page

@@ -1,0 +1,9 @@
+# Failed letters that filled a node never settled (F112, KL36)
+
+- **Found by** testers, with `few_failed_letters_stay_unconfirmed_for_good` and `kl36_failed_mail_stays_unconfirmed_for_good`.
+- **Cause:** to free memory, the outbox gave its oldest unconfirmed letters an outcome, and never asked again. The manual's figures also left out what each name takes.
+- **Fix:** that outcome now says whether the letter had left. Its name is watched in the directory. Once the name is listed or answers, the cancel goes again, for 32 letters at a time, in turns of 20 s. An answer that proves `delivered` or `expired` is written as a second outcome, which replay already prefers. The rules are a part of those for a letter in memory, so the model is unchanged, and has no shelf.
+- **Tests:** `shelf_test.go` in outbox.
+- **Cost:** an entry in a roster for each such name, and the directory's polls.
+- **Weighed:** refusing new mail instead would let dead names stop a node for good. Saying `unknown` where the answer proves nothing would break the promise that lack of room never causes it.
+- **Left unconfirmed:** an alert's letter, one that asked for couriers or has a receipt or a refusal, one from before a blind catch-up or a fork, and one that an earlier release gave up. So is one that may have left, if its destination has forgotten the verdict, or refuses it after having ever lost its history. A row would need the era and the receipt for those.
