@@ -61,6 +61,7 @@ type space struct {
 	mu                 sync.Mutex // never held during a write to the disk
 	dead               []segment
 	free               int64 // on the disk, in the reserve and in dead segments
+	spent              int64 // by all writes so far
 	short              bool  // the reserve should and can change its size
 	stocked            bool  // this boot has filled the stock, as far as it can
 	measured           time.Time
@@ -129,6 +130,9 @@ func (s *space) held() int64 { return holds(s.files.path(reserveFile)) + s.stock
 
 // measure is called with changing held, so that no block is counted twice.
 func (s *space) measure() {
+	s.mu.Lock()
+	spent := s.spent
+	s.mu.Unlock()
 	_, _, free := statDisk(s.files.dir)
 	held := s.held()
 	s.mu.Lock()
@@ -137,10 +141,26 @@ func (s *space) measure() {
 	if !s.capped.Load() {
 		s.free += max(free-s.withheld, 0)
 	}
+	s.deduct(s.spent - spent)
 	if free >= s.segment {
 		s.hoarding.Store(false)
 	}
 	s.short = s.probeDue() || !s.hoarding.Load() && (held > s.reserve || free >= s.block && (held < s.reserve || !s.stocked || s.capped.Load() || s.curious.Load()))
+}
+
+// deduct is for bytes that the last measurement may have missed. It needs mu.
+func (s *space) deduct(bytes int64) {
+	if bytes > 0 {
+		s.free, s.measured = s.free-bytes, time.Time{}
+	}
+}
+
+// spend counts a write at once. A slow tidy holds up the next measurement, and new mail would meanwhile take the reserve.
+func (s *space) spend(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spent += bytes
+	s.deduct(bytes)
 }
 
 // probeDue needs mu.
@@ -207,6 +227,7 @@ func (s *space) settle(grown int64, dead []segment) {
 		s.probed = s.used
 		s.curious.Store(true)
 	}
+	s.spend(grown + log{segments: dead}.blocks(s.block))
 	if s.discard(dead); grown != 0 || len(dead) > 0 || s.olderThan(0) {
 		s.refresh()
 	}

@@ -330,3 +330,20 @@ func TestAReserveThatCannotBeCutIsRemoved(t *testing.T) {
 	wedged.Store(true)
 	r.add(disk.Own, []byte("acknowledged"))
 }
+
+func TestWritesTakeRoomDuringASlowTidy(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r := start(t, withSign(t, mount(t, t.TempDir(), "2m")))
+	r.add(disk.Own, numbered(1, 1000)...)
+	r.space.changing.Lock()
+	defer r.space.changing.Unlock()
+	before := r.Room()
+	for range 10 {
+		r.add(disk.Own, numbered(50, 1000)...)
+	}
+	if after := r.Room(); before.Free-after.Free < 300_000 {
+		t.Errorf("500 kB were written, and the room went from %+v to %+v", before, after)
+	}
+}
