@@ -77,7 +77,8 @@ func (b *Book) report() {
 
 // history is the size of the lines that may be dropped.
 func (b *Book) history() int64 {
-	size := b.size - b.unreadBytes
+	const keyBytes = 20
+	size := b.size - b.unreadBytes - keyBytes*min(b.listed, 2*int64(len(b.unread)))
 	for _, waiting := range b.waiting {
 		size -= waiting
 	}
@@ -97,6 +98,13 @@ func (b *Book) full() bool {
 		return b.unreadBytes >= b.most
 	}
 	return s.total.unread-s.slotOf(mail.OwnTray).unread >= s.budget.unread && b.unreadBytes > s.budget.unread/mail.MaxPeople
+}
+
+// crowded reports whether the book is full only for others' unread mail. Nothing tells it when they read that.
+func (b *Book) crowded() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.unreadBytes < b.most && b.full()
 }
 
 // roomForNotes is what the other books leave, and at least an equal share, to which those then give way.
@@ -178,7 +186,11 @@ func (s *Shelf) largest() (_ mail.Tray, byLines, spent bool) {
 type excess struct{ text, pictures int64 }
 
 // olderHalf is of the pictures if those take more room, so that they push out no text.
+// It is nothing if a rewrite alone makes room.
 func (b *Book) olderHalf(byLines bool) excess {
+	if !byLines && b.chaff > b.history()/16 {
+		return excess{}
+	}
 	pictures := b.album()
 	text := b.history() - pictures
 	if byLines && int64(len(b.pictures)) > b.lines()/2 || !byLines && pictures > text {

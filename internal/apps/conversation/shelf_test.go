@@ -253,3 +253,39 @@ func TestABookThatNobodyUsesCountsAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestTheCursorsOfUnreadMailPushOutNoHistory(t *testing.T) {
+	b, f := newBook(t)
+	check(t, b.Begin())
+	b.mostHistory = 2000
+	looksAt(t, b, "", "read")
+	for range 100 {
+		f.arrive("unread")
+		check(t, b.copyInbox())
+	}
+	if entries := readAll(t, b); string(entries[0].Body) != "read" || b.history() > 2*b.mostHistory {
+		t.Errorf("the history takes %d, and begins with %+v", b.history(), entries[0])
+	}
+}
+
+func TestABookCopiesAgainOnceOthersHaveRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, her, him := newShelf(t.Context(), t.TempDir(), folder.InFolder, budgetFor(8<<20, 1<<30)), newFake(), newFake()
+		him.arrive(photos(12)...)
+		his := begun(t, s, bob, him)
+		synctest.Wait()
+		her.arrive(photos(10)...)
+		hers := begun(t, s, ana, her)
+		if synctest.Wait(); !hers.crowded() {
+			t.Fatal("she has room")
+		}
+		him.do(func() {
+			for _, m := range him.inbox {
+				check(t, his.MarkRead("b", []string{m.ID}))
+			}
+		})
+		if got := len(readAll(t, hers)); got != 10 {
+			t.Errorf("she has %d of 10", got)
+		}
+	})
+}
