@@ -8,6 +8,6 @@
 
 **Fix.** A received line has its term and place in the log. A sent line has those of the last received one, and a count that rises though the clock goes back. Received lines of earlier releases go by where they lay in the file.
 
-**Test.** `TestALostDiskKeepsTheOrderWhateverTheClockSaid` and `TestLinesOfEarlierReleasesComeBackInTheirOrder`.
+**Test.** `TestALostDiskKeepsTheOrderWhateverTheClockSaid`, `TestADamagedLineComesBackInItsPlace` and `TestLinesOfEarlierReleasesComeBackInTheirOrder`.
 
-**Cost and what is left.** A line is 13 to 50 bytes longer. The time still places a sent line among received ones if either is of an earlier release, or if it was sent before the book had looked at its notes. A damaged line that is copied again from the inbox still comes last.
+**Cost and what is left.** A line is 13 to 50 bytes longer. The time still places a sent line among received ones if either is of an earlier release, or if it was sent before the book had looked at its notes. Damaged lines that are copied again from the inbox take a rewrite of the file for each 32, and come last if that has no room.

@@ -61,3 +61,20 @@ func TestLinesOfEarlierReleasesComeBackInTheirOrder(t *testing.T) {
 	catchUp(t, b)
 	expect(t, onANewDisk(t, f), "received one", "received two", "received three")
 }
+
+func TestADamagedLineComesBackInItsPlace(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		b, f := newBook(t)
+		f.arrive("one", "two", "three")
+		for i := range f.inbox {
+			binary.BigEndian.PutUint64(f.inbox[i].Entry[8:], uint64(1+i))
+		}
+		if check(t, errors.Join(b.Begin(), b.copyInbox())); listed {
+			check(t, b.EraseRead())
+		}
+		b.spoil(t, `"id":"1"`, `"id":"x"`)
+		b = b.reopen()
+		catchUp(t, b)
+		expect(t, b, "received one", "gap", "received two", "received three")
+	}
+}
