@@ -116,15 +116,21 @@ func (b *Book) roomForNotes() usage {
 	return usage{notes: room(s.budget.notes, s.total.notes, b.slot.notes), noteBytes: room(s.budget.noteBytes, s.total.noteBytes, b.slot.noteBytes)}
 }
 
-// Used is the part that the history takes of its tightest limit. Past 1, some is dropped.
-func (s *Shelf) Used() float64 {
+// dropsSoon reports whether the history is near its own limit, or is near to being the largest when the budget is spent.
+func (b *Book) dropsSoon() bool {
+	const near = 0.8
+	history, lines := b.history(), b.lines()
+	s := b.shelf
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	used := max(float64(s.total.history)/float64(s.budget.history), float64(s.total.lines)/float64(s.budget.lines))
+	var most usage
 	for _, slot := range s.slots {
-		used = max(used, float64(slot.history)/maxHistory)
+		most.history, most.lines = max(most.history, slot.history), max(most.lines, slot.lines)
 	}
-	return used
+	nears := func(size, limit int64) bool { return float64(size) > near*float64(limit) }
+	return nears(history, maxHistory) ||
+		nears(s.total.history, s.budget.history) && nears(history, most.history) ||
+		nears(s.total.lines, s.budget.lines) && nears(lines, most.lines)
 }
 
 // Keep holds the history within the budget until the shelf's context ends. The book that takes most gives way.

@@ -54,8 +54,15 @@ func photos(count int) []string { return slices.Repeat([]string{strings.Repeat("
 
 func trim(t *testing.T, s *Shelf) {
 	t.Helper()
-	if !s.trim(func(tray mail.Tray) (*Book, error) { return s.Book(tray, newFake()) }) || s.Used() > 1 {
-		t.Fatalf("%+v is over the budget", s.total)
+	if !s.trim(func(tray mail.Tray) (*Book, error) { return s.Book(tray, newFake()) }) {
+		t.Fatal("the history could not be cut")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, slot := range s.slots {
+		if slot.history > maxHistory || s.total.history > s.budget.history || s.total.lines > s.budget.lines {
+			t.Fatalf("%+v is over the budget", s.total)
+		}
 	}
 }
 
@@ -279,11 +286,10 @@ func TestABookCopiesAgainOnceOthersHaveRead(t *testing.T) {
 		if synctest.Wait(); !hers.crowded() {
 			t.Fatal("she has room")
 		}
-		him.do(func() {
-			for _, m := range him.inbox {
-				check(t, his.MarkRead("b", []string{m.ID}))
-			}
-		})
+		for _, m := range him.inbox {
+			check(t, his.MarkRead("b", []string{m.ID}))
+		}
+		time.Sleep(time.Minute)
 		if got := len(readAll(t, hers)); got != 10 {
 			t.Errorf("she has %d of 10", got)
 		}

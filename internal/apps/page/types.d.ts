@@ -30,6 +30,7 @@ export interface ConversationPage {
   inbox_cursor: string;
   unread: number;
   full: boolean;
+  drops_soon?: boolean;
   urgent_waiting?: Entry[];
   trouble: string;
 }

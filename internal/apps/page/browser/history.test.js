@@ -1,5 +1,6 @@
 // A clinic reads more than its conversations keep.
 
+import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { ask, fresh } from "./clinic.js";
 import { browser, see } from "./rig.js";
@@ -24,11 +25,18 @@ async function readUntil(enough) {
   }
 }
 
-test("conversations that drop what was read mark the gap", async () => {
+test("conversations warn before they drop what was read, and then mark the gap", async () => {
   const hasGap = (/** @type {ConversationPage} */ page) => page.entries.some(({ kind }) => kind === "gap");
+  await readUntil((page) => page.drops_soon || hasGap(page));
+  const before = await fresh();
+  await see(before, "#warnings", "The conversations are nearly full");
+  assert.ok(!hasGap(await ask("clinic", "GET", "conversations")));
+  await before.close();
+
   await readUntil(hasGap);
   const page = await fresh();
   await see(page, "#gap", "Some messages are not shown");
   await page.locator("#peers a").click();
   await see(page, "#thread-gap", "may be missing here");
+  assert.doesNotMatch(await page.locator("#warnings").innerText(), /conversations are nearly full/);
 });

@@ -110,6 +110,12 @@ export async function followBook(changed) {
     });
     warn("book", page.trouble && `New messages may not show here, because the node cannot save them: ${page.trouble}`);
     warn("full", page.full ? "Unread messages fill this page, so newer ones wait in the node's inbox. Read these to make room." : "");
+    warn(
+      "history",
+      page.drops_soon
+        ? "The conversations are nearly full, and will then drop their older read photos or texts. Save what you need, or remove some."
+        : "",
+    );
     if (page.more) continue;
     if (!page.kept && confirmed.length > 0) await sleep(retrySeconds);
     settle(confirmed, page.kept);
