@@ -42,16 +42,27 @@ func (b *Book) oweErasure(with string) error {
 	return errors.Join(folder.MakeDir(filepath.Dir(b.file.owed())), folder.Save(b.file.owed(), strings.Join(append(owed, owedAs(with)), "\n")))
 }
 
-// eraseOwed spares unread messages, which whoever erased has not seen.
+// eraseOwed spares unread messages, which whoever erased has not seen, and those that the stand-in has kept.
 func (b *Book) eraseOwed() error {
 	if !b.standIn.mayOwe || b.unreadable != nil {
 		return nil
 	}
 	owed, err := b.standIn.file.readOwed()
 	if len(owed) > 0 && b.kept {
+		spared := map[messageKey]bool{}
+		err = b.standIn.file.scan(0, func(l line) bool {
+			if key, _ := l.erasedAs(); l.Kind == client.EntryReceived {
+				spared[key] = true
+			}
+			return true
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		all, sent := slices.Contains(owed, owedAs("")), map[string]bool{}
 		err = b.rewrite(excess{}, func(l line) bool {
-			erased := all || slices.Contains(owed, owedAs(l.With))
+			key, _ := l.erasedAs()
+			erased := !spared[key] && (all || slices.Contains(owed, owedAs(l.With)))
 			if erased && l.Kind == client.EntrySent {
 				sent[l.ID] = true
 			}

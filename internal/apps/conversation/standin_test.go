@@ -86,3 +86,17 @@ func TestWhatIsDoneWithoutTheDataDiskHoldsOnceThatIsBack(t *testing.T) {
 		})
 	}
 }
+
+func TestTheDiskKeepsWhatAnErasureInTheStandInSpared(t *testing.T) {
+	dir, f := t.TempDir(), newFake()
+	data, disk := filepath.Join(dir, folder.DataDir), filepath.Join(dir, "disk")
+	b := openPlace(dir, folder.OwnDisk, f)
+	check(t, b.Begin())
+	looksAt(t, b, "", "unread in the stand-in")
+	check(t, os.Rename(data, disk))
+	b = openPlace(dir, folder.DiskAway, f)
+	check(t, errors.Join(b.copyInbox(), b.EraseRead(), os.Rename(disk, data)))
+	b = openPlace(dir, folder.OwnDisk, f)
+	catchUp(t, b)
+	expect(t, b, "received unread in the stand-in")
+}
