@@ -61,6 +61,7 @@ package mail
 //   - it repeats a key whose first try had failed on the returning disk, or is of an alert whose retry has run out;
 //   - it is the first to an old correspondent after a second loss of history, and its term was numbered too low. That takes
 //     wrong clocks at the node and at friends that have lost the last term, or a friend that is put back from an image.
+//     Such letters get new numbers instead, unless the node restarts first, or one is of an alert or has asked for couriers.
 //
 // An old image. A key for the node itself that is repeated then takes a new place in the order.
 //
