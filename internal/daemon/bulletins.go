@@ -257,7 +257,9 @@ func (d *daemon) Bulletins(after string) (page bulletin.Page, err error) {
 		var safe context.Context
 		if !d.event(func(now time.Duration) {
 			page, err = d.core.Bulletins().Read(now, after)
-			if page.Changed && d.core.Bulletins().Blank() { // what the cursor had in force may be lost, and not ended
+			if page.Missing && d.core.Bulletins().Arriving(now) {
+				err = &mail.Closed{Cause: "a friend is still giving it its bulletins"}
+			} else if page.Changed && d.core.Bulletins().Blank() { // what the cursor had in force may be lost, and not ended
 				err = d.mayLackBulletins()
 			}
 			safe = d.bulletins.safe

@@ -36,3 +36,18 @@ func TestCarriedMailComesSoonAfterRoomIsMade(t *testing.T) {
 	}
 	w.within(time.Minute, "the letter", fromHome)
 }
+
+func TestAClockThatIsSetBackLetsNoCarriedLetterPassItsDeadline(t *testing.T) {
+	t.Parallel()
+	w, brief := twoTowns(t, 1, 2, 10_000), byCourier("m1", 100)
+	w.CutPower("clinic")
+	brief.Deadline = 2 * time.Minute
+	w.entrusts(brief, byCourier("m2", 100))
+	w.each(w.Kill, "c1", "c2")
+	w.turnOf("clinic", time.Second)
+	w.Run(time.Second)
+	w.StepClock("clinic", -30*time.Minute)
+	w.Run(5 * time.Minute)
+	w.each(w.Start, "c1", "c2")
+	w.reads(2*resumption, "m2")
+}

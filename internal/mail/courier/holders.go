@@ -60,7 +60,10 @@ func (s *sender) noteHolder(now time.Duration, e *errand, courier identity.Name,
 // The other letters are safe here, and go in the next.
 func (s *sender) void(now time.Duration, e *errand) {
 	s.discard(now, e, s.giver.drop)
-	for i := range e.holders {
+	for i, h := range e.holders {
+		if !h.upTo.None() {
+			e.former = append(slices.DeleteFunc(e.former, func(had holder) bool { return had.name == h.name }), h)
+		}
 		e.holders[i].upTo = mark.Mark{}
 	}
 	e.voids, e.voided = e.voids+1, true

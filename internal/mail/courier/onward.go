@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -20,17 +21,35 @@ func (s *shelf) onwardOf(k *kept) []identity.Name {
 	if k.receipt || k.via != "" && k.slot != k.recall() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(s.Named), func(courier identity.Name) bool {
+	names := s.Named
+	if k.size == 0 {
+		names = k.handedTo
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(courier identity.Name) bool {
 		return courier == s.name || courier == k.from || courier == k.to || s.Self.Notices.Revoked(courier)
 	})
 }
 
+// noteHanded adds today's couriers to a parcel's, and those of others that it stands for. It reports whether any was new.
+func (s *shelf) noteHanded(k *kept, others ...*kept) bool {
+	had := len(k.handedTo)
+	names := slices.Concat(k.handedTo, s.onwardOf(k))
+	for _, other := range others {
+		if other != nil {
+			names = append(names, other.handedTo...)
+		}
+	}
+	slices.Sort(names)
+	k.handedTo = slices.Compact(names)
+	return len(k.handedTo) > had
+}
+
 func (s *shelf) recall(now time.Duration, pouch *kept, write bool) {
-	if pouch.size == 0 || now >= pouch.until || len(s.onwardOf(pouch)) == 0 {
+	if pouch.size == 0 || now >= pouch.until || len(pouch.handedTo) == 0 {
 		return
 	}
 	k := &kept{job: job{label: label{slot: pouch.recall(), version: pouch.version}, sealedAt: pouch.sealedAt}}
-	if write {
+	if s.noteHanded(k, pouch, s.parcels[k.slot]); write {
 		k.record = s.log.Append(now, k.encode()).Mark
 	}
 	s.remove(now, k.slot)
@@ -41,6 +60,9 @@ func (s *shelf) followSettings(now time.Duration) {
 	if !slices.Equal(s.named, s.Named) {
 		s.named = s.Named
 		for _, k := range slices.SortedFunc(maps.Values(s.parcels), s.byAge) {
+			if s.noteHanded(k) && !s.log.Failing() && s.log.Room(maillog.Small, 0) {
+				k.record = s.log.Append(now, k.encode()).Mark
+			}
 			s.handOn(now, k)
 		}
 	}
@@ -61,7 +83,7 @@ func (s *shelf) handOn(now time.Duration, k *kept) {
 		}
 		if i := slices.Index(lacking, j.line.peer); i >= 0 {
 			lacking = slices.Delete(lacking, i, i+1)
-		} else { // no cancel would reach it
+		} else { // it would get no later pouch
 			s.giver.withdraw(now, j.line.peer, there, k.version, k.until, tidy)
 		}
 	}

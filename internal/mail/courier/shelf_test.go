@@ -243,3 +243,25 @@ func TestAStartHoldsFewDeadNotesInMemory(t *testing.T) {
 		t.Error(len(s.replayed))
 	}
 }
+
+func TestARecallGoesToACourierThatIsNoLongerNamed(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	d.around.Named = []identity.Name{"shelter"}
+	d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
+	d.around.Named = nil
+	d.Boot(d.Own.Memory, disk.Origin{})
+	d.sentTo("shelter", time.Minute)
+	d.given("a", pouchOf("a", "x", 2), nil)
+	if sent := d.sentTo("shelter", 0); len(sent) == 0 || sent[0].label.size != 0 {
+		t.Errorf("it got %+v", sent)
+	}
+}
+
+func TestTheRestOfAWithdrawnPouchNeedsNoNewRoom(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	d.answers(accepted, "a", pouchOf("a", "x", 1), 200_000, 1)
+	d.Own.SetFree(1 << 20)
+	d.answers(accepted, "a", pouchOf("a", "x", 2), 0, 0)
+	d.answers(notNow, "a", pouchOf("a", "y", 3), 190_000, 0)
+	d.answers(accepted, "a", pouchOf("a", "x", 3), 190_000, 1)
+}

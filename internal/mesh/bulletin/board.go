@@ -39,6 +39,7 @@ type Board struct {
 	senders []*sender
 	dueAt   time.Duration
 	sent    relay.Bucket
+	arrival arrival
 	sessions
 	witnesses
 }

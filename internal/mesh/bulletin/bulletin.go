@@ -78,7 +78,9 @@ func readBulletin(r *wire.Reader) (b bulletin) {
 type age struct {
 	counted, guessed time.Duration
 	sure             bool // all of it is counted
-	own, ofWitness   bool // where it comes from, which is not written
+	// Where it comes from is not written.
+	own       bool
+	witnessed time.Duration // see witness.go
 }
 
 func (a age) append(b []byte) []byte {
@@ -96,6 +98,7 @@ type entry struct {
 	label    []byte
 	sentAt   time.Duration // or earlier
 	guessed  time.Duration
+	refuted  time.Duration // what witnesses have taken off that
 	sure     bool
 	borrowed bool  // the guess is a friend's
 	owed     slots // to the friends that lack it
@@ -124,7 +127,10 @@ func (e *entry) mend(now time.Duration, a age) bool {
 		return false
 	case a.sure:
 		e.guessed = 0
-	case (a.ofWitness || e.borrowed) && e.guessed > max(0, a.guessed+gain)+time.Second:
+	case !e.borrowed && a.witnessed > e.refuted && e.guessed > max(0, a.guessed+gain)+time.Second:
+		less := min(e.guessed-max(0, a.guessed+min(0, gain)), max(gain, a.witnessed-e.refuted))
+		e.guessed, e.refuted, a.counted = e.guessed-less, e.refuted+less, max(a.counted, own.counted)
+	case e.borrowed && e.guessed > max(0, a.guessed+gain)+time.Second:
 		e.guessed, a.counted = max(0, a.guessed+min(0, gain)), max(a.counted, own.counted)
 	case gain <= time.Second:
 		return false

@@ -36,6 +36,7 @@ type Page struct {
 	InForce   []string   // the ids of all
 	Cursor    string
 	Changed   bool // some bulletin has come or ended since the cursor
+	Missing   bool // it has no trace of one that the cursor had in force, as when that was replaced
 	MaySend   bool // this node has the right
 }
 
@@ -51,8 +52,13 @@ func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
 	}
 	from := map[*entry]identity.Name{}
 	var inForce []*entry
+	missing := map[string]bool{}
+	for _, mark := range had[:len(was)/markLength] {
+		missing[mark] = true
+	}
 	for _, s := range b.senders {
 		for _, e := range s.entries {
+			delete(missing, e.mark())
 			if e.inForce(now) && b.maySend(s) {
 				inForce, from[e] = append(inForce, e), s.permit.Name
 			}
@@ -61,7 +67,7 @@ func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
 	slices.SortStableFunc(inForce, byNumber)
 	var marks []string
 	for _, e := range inForce {
-		mark := base64.RawURLEncoding.EncodeToString(e.label[:markSize])
+		mark := e.mark()
 		if i := slices.Index(had, mark); i >= 0 {
 			had = slices.Delete(had, i, i+1)
 		} else {
@@ -72,6 +78,8 @@ func (b *Board) Read(now time.Duration, after string) (page Page, _ error) {
 	current := strings.Join(marks, "")
 	kept := max(leastPast, min(len(was+past)/markLength, mostMarks)-len(marks))
 	page.Cursor = current + "." + strings.Join(had[:min(len(had), kept)], "")
-	page.Changed, page.MaySend = current != was, b.own() != nil
+	page.Changed, page.Missing, page.MaySend = current != was, len(missing) > 0, b.own() != nil
 	return page, nil
 }
+
+func (e *entry) mark() string { return base64.RawURLEncoding.EncodeToString(e.label[:markSize]) }

@@ -101,3 +101,39 @@ func TestARestoredSenderLearnsItsNumbersFromAFriend(t *testing.T) {
 	meet(t, 0, restored, home)
 	expect(t, home, 0, "stay", "leave")
 }
+
+func TestAWitnessKnowsNothingOfAnOutageThatItShared(t *testing.T) {
+	restart := func(b *Board, run uint64, off time.Duration) *Board {
+		next := board(b.self.Certificate.Name)
+		next.Run = run
+		next.Load(0, noon.Add(off), b.Save(0, noon))
+		return next
+	}
+	clinic := office(t, "clinic")
+	send(t, clinic, 0, hour("the bridge is open"))
+	clinic, router := restart(clinic, 1, 8*time.Hour), restart(clinic, 2, 0)
+	meet(t, 0, clinic, router)
+	clinic = restart(clinic, 3, 4*time.Hour)
+	for range 4 {
+		meet(t, 0, clinic, router)
+	}
+	expect(t, clinic, 0)
+}
+
+func TestABoardKnowsThatLostBulletinsAreStillArriving(t *testing.T) {
+	home, restored := board("home"), board("restored")
+	for _, name := range []identity.Name{"office", "clinic"} {
+		sender := office(t, name)
+		send(t, sender, 0, hour("one"))
+		send(t, sender, 0, hour("two"))
+		meet(t, 0, sender, home)
+	}
+	before, _ := home.Read(0, "")
+	for range 20 {
+		pass(t, 0, home, 0, restored, 0)
+		pass(t, 0, restored, 0, home, 0)
+		if page, _ := restored.Read(0, before.Cursor); page.Missing != restored.Arriving(0) {
+			t.Fatal(page.InForce, page.Missing)
+		}
+	}
+}

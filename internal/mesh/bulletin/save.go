@@ -38,11 +38,14 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 	in := wire.NewReader(saved)
 	var off, spent time.Duration
 	if hasRuns {
-		b.readRuns(in)
+		b.met = readRuns(in)
 		spent = min(wire.Millis(in), Burst*Gap)
 	}
 	if then := time.UnixMilli(int64(in.Uint64())); wire.Plausible(then) && wire.Plausible(wall) {
 		off = max(0, wall.Sub(then))
+	}
+	for i := range b.met {
+		b.met[i].off += off
 	}
 	b.sent = max(b.sent, relay.Bucket(now+spent-off))
 	for in.Len() > 0 {

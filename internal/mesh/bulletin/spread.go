@@ -136,6 +136,7 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 	case in.Err() != nil:
 	case kind == kindDigests && !b.heard.has(slot):
 		b.heard.set(slot, true)
+		b.arrival.begin(now)
 		for in.Len() > 0 {
 			id, digest := in.ID(), in.Uint64()
 			if id == runID && in.Len() == 0 && in.Err() == nil {
@@ -145,12 +146,15 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 				for _, e := range s.entries {
 					e.owed.set(slot, false)
 				}
+			} else if (s == nil || len(s.entries) == 0) && b.arrival.hasPlace(now) {
+				b.arrival.lists[id] = true
 			}
 		}
 	case kind == kindList:
 		return b.hearList(now, ago, slot, in)
 	case kind == kindBulletin:
-		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); in.Err() == nil {
+		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); s != nil && in.Err() == nil {
+			delete(b.arrival.numbers, numbered{s.id, news.number})
 			if e := b.take(now, s, news, a); e != nil {
 				e.owed.set(slot, false)
 			}
@@ -172,12 +176,12 @@ func (b *Board) hearList(now, ago time.Duration, slot int, in *wire.Reader) erro
 		return err
 	}
 	s := b.find(permit.Name.ID())
-	if s.permit != permit { // the friend is sent the later one, and then asks again
+	if delete(b.arrival.lists, s.id); s.permit != permit { // the friend is sent the later one, and then asks again
 		return nil
 	}
 	for _, e := range s.entries {
 		a, has := ages[e.number]
-		if a.ofWitness = b.stayedOn.has(slot); has {
+		if a.witnessed = b.witnessed[slot]; has {
 			b.mend(now, s, e, a)
 		}
 		if has || !s.known.has(slot) { // else it may be on its way
@@ -185,6 +189,10 @@ func (b *Board) hearList(now, ago time.Duration, slot int, in *wire.Reader) erro
 		}
 	}
 	for number := range ages {
+		later := len(s.entries) == 0 || s.entries[len(s.entries)-1].number < number
+		if later && b.maySend(s) && b.arrival.hasPlace(now) {
+			b.arrival.numbers[numbered{s.id, number}] = true
+		}
 		s.highest = max(s.highest, number)
 	}
 	if s.known.set(slot, true); asks {
@@ -202,7 +210,7 @@ func (b *Board) Acknowledged(slot int) {
 // Closed implements [relay.Spreader].
 func (b *Board) Closed(slot int) {
 	b.open.set(slot, false)
-	b.stayedOn.set(slot, false)
+	b.witnessed[slot] = 0
 	b.greeted.set(slot, false)
 	b.heard.set(slot, false)
 	b.busy.set(slot, false)

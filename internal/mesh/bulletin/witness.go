@@ -3,12 +3,13 @@ package bulletin
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A witness is a friend that has stayed on through this node's restart, and so knows better how long that took. Its run is one
-// that an earlier run of this node has met.
+// A witness is a friend that has stayed on through some of this node's restarts, and so knows better how long those took. Its run
+// is one that an earlier run of this node has met. Of outages before that it knows no more than this node.
 
 const (
 	// runID stands among the digests before the run of their sender. Release 9ca07a8 skips it.
@@ -16,40 +17,39 @@ const (
 	keptRuns int     = 256
 )
 
+type metRun struct {
+	run uint64
+	off time.Duration // that this node has guessed at since they first met
+}
+
 type witnesses struct {
-	met, metBefore []uint64 // runs, the latest last
-	stayedOn       slots
+	met       []metRun          // the latest last
+	witnessed [64]time.Duration // the off of the friend in each slot
 }
 
 func (b *Board) meet(slot int, run uint64) {
-	b.stayedOn.set(slot, slices.Contains(b.metBefore, run))
-	news := !slices.Contains(b.met, run)
-	b.met = append(slices.DeleteFunc(b.met, func(had uint64) bool { return had == run }), run)
-	if b.met = b.met[max(0, len(b.met)-keptRuns):]; news && b.Timed() && b.Changed != nil {
+	m, i := metRun{run: run}, slices.IndexFunc(b.met, func(had metRun) bool { return had.run == run })
+	if i >= 0 {
+		m = b.met[i]
+		b.met = slices.Delete(b.met, i, i+1)
+	}
+	b.met, b.witnessed[slot] = append(b.met, m), m.off
+	if b.met = b.met[max(0, len(b.met)-keptRuns):]; i < 0 && b.Timed() && b.Changed != nil {
 		b.Changed()
 	}
 }
 
 func (b *Board) appendRuns(saved []byte) []byte {
-	saved = binary.BigEndian.AppendUint64(saved, b.Run)
-	for _, runs := range [][]uint64{b.met, b.metBefore} {
-		saved = binary.AppendUvarint(saved, uint64(len(runs)))
-		for _, run := range runs {
-			saved = binary.BigEndian.AppendUint64(saved, run)
-		}
+	saved = binary.AppendUvarint(saved, uint64(len(b.met)))
+	for _, m := range b.met {
+		saved = wire.AppendMillis(binary.BigEndian.AppendUint64(saved, m.run), min(m.off, MostLifetime))
 	}
 	return saved
 }
 
-func (b *Board) readRuns(in *wire.Reader) {
-	read := func() (runs []uint64) {
-		for range in.Int(keptRuns) {
-			runs = append(runs, in.Uint64())
-		}
-		return runs
+func readRuns(in *wire.Reader) (met []metRun) {
+	for range in.Int(keptRuns) {
+		met = append(met, metRun{in.Uint64(), wire.Millis(in)})
 	}
-	run := in.Uint64()
-	if b.met, b.metBefore = read(), read(); run != b.Run {
-		b.metBefore = slices.Clone(b.met)
-	}
+	return met
 }
