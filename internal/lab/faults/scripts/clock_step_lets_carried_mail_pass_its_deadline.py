@@ -11,7 +11,7 @@ from handrig import Node, Wire, befriend, private_namespaces, until, verdict
 
 private_namespaces()
 from couriers_rig import CONTROL, carried, deliver, need, off, offer, up
-from storm_and_check import set_time_of_day
+from guards_rig import set_time_of_day
 
 home, harbor, clinic = Node("home"), Node("harbor"), Node("clinic")
 befriend(home, harbor)
@@ -23,7 +23,7 @@ began, id = time.monotonic(), offer(home, clinic, b"open the gate now", "25s")
 carried(home, id, harbor)
 off(home)
 if not CONTROL:
-    set_time_of_day(clinic.process.pid, -1800)
+    set_time_of_day(clinic, -1800)
 time.sleep(began + 55 - time.monotonic())
 wire.set(cut=False)
 need(until(40, lambda: clinic.links()["harbor"]), "the link returns")
