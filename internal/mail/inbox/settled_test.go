@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -60,4 +61,14 @@ func FuzzSettled(f *testing.F) {
 			t.Errorf("%s %v became %s %v, %v", from, oldest, name, again, err)
 		}
 	})
+}
+
+func TestASenderThatIsGoneForGoodPinsNoMemory(t *testing.T) {
+	knownissue.Expect(t, "Senders that vanish can fill a small node")
+	s := newScript(t)
+	s.takeBurst(9)
+	s.in.Memory = 5 * verdictMemory
+	if s.Wait(24 * time.Hour); s.in.owesTooMuch() {
+		t.Errorf("it still has %d verdicts in memory", s.in.unsettled)
+	}
 }

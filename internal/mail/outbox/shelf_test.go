@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -92,4 +93,16 @@ func TestShelvedLettersAreRecalledAFewAtATimeAndInTurn(t *testing.T) {
 	if s.churn(); len(s.o.shelf.recalled)+len(s.o.shelf.byID) != 0 {
 		t.Errorf("it still asks about %d forgotten letters", len(s.o.shelf.recalled))
 	}
+}
+
+func TestAShelvedLetterThatLeftSettlesInALaterEra(t *testing.T) {
+	knownissue.Expect(t, "A shelved message can stay unconfirmed")
+	s := newScript(t)
+	s.head.Era = 5
+	s.offer(1, 1, time.Second)
+	s.shelveAll()
+	s.farReturns()
+	s.say(letter.Refused, 1)
+	s.Wait(time.Second)
+	s.outcomes("1 unconfirmed, 1 expired")
 }
