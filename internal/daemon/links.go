@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"crypto/rand"
 	"io"
+	"path/filepath"
 	"time"
 
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/host/udp"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -22,6 +24,14 @@ func (h host) TransmitFromOtherPort(to node.Endpoint, packet []byte) {
 	if *h.live && !h.d.halted.Load() && udp.Address(to).IsValid() {
 		h.d.udp.SendFromOtherPort(h.d.now, to, packet)
 	}
+}
+
+var _ node.Radios = host{}
+
+func (h host) AirtimeOwed(to node.Endpoint) time.Duration { return h.d.radios.Owed(to) }
+
+func (d *daemon) airtimeFile() folder.Small {
+	return folder.Small{Path: filepath.Join(d.options.Dir, "airtime")}
 }
 
 func (host) Entropy() io.Reader { return rand.Reader }

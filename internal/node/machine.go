@@ -16,7 +16,16 @@ type Machine interface {
 	TransmitFromOtherPort(to Endpoint, packet []byte)
 }
 
+// Radios is what a host offers besides, if it has radios with a limit on airtime.
+type Radios interface {
+	// AirtimeOwed says how long the allowance of the radio that reaches an endpoint needs to be whole again.
+	AirtimeOwed(to Endpoint) time.Duration
+}
+
 func (n *Node) useMachine(host LinkHost) {
+	if r, ok := host.(Radios); ok {
+		n.relay.Links.Owed = r.AirtimeOwed
+	}
 	if m, ok := host.(Machine); ok {
 		n.relay.Links.Elapsed, n.relay.Links.FromOtherPort = m.Elapsed, m.TransmitFromOtherPort
 		n.relay.Links.Entropy = m.Entropy()

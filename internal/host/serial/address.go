@@ -23,6 +23,7 @@ type Address struct {
 	BitPerS int // on the air
 	MTU     int
 	Airtime int // the percentage of any hour in which it may send
+	KeyUpMs int // how long it transmits before and after each frame
 }
 
 // IsAddress reports whether one of a friend's addresses is meant for a radio.
@@ -40,9 +41,10 @@ func Parse(text string) (Address, error) {
 		option, known := map[string]struct {
 			into        *int
 			least, most int
-		}{"baud": {&a.Baud, 300, 4e6}, "bit_s": {&a.BitPerS, 300, 4e6}, "mtu": {&a.MTU, link.LeastMTU, link.MaxPacket}, "airtime": {&a.Airtime, 1, 100}}[key]
+		}{"baud": {&a.Baud, 300, 4e6}, "bit_s": {&a.BitPerS, 300, 4e6}, "mtu": {&a.MTU, link.LeastMTU, link.MaxPacket}, "airtime": {&a.Airtime, 1, 100},
+			"keyup_ms": {&a.KeyUpMs, 0, 2550}}[key]
 		if !known {
-			return a, fmt.Errorf("a radio has no option %.80q: it takes baud, bit_s, mtu and airtime", key)
+			return a, fmt.Errorf("a radio has no option %.80q: it takes baud, bit_s, mtu, airtime and keyup_ms", key)
 		}
 		if *option.into, err = strconv.Atoi(values[0]); err != nil || len(values) > 1 || *option.into < option.least || *option.into > option.most {
 			return a, fmt.Errorf("a radio's %s is one number from %d to %d", key, option.least, option.most)
@@ -56,8 +58,10 @@ func Parse(text string) (Address, error) {
 
 // Transport is part of [link.Endpoint].
 func (a Address) Transport() link.Transport {
-	return link.Transport{MTU: a.MTU, Overhead: overhead, BitPerS: a.BitPerS}
+	return link.Transport{MTU: a.MTU, Overhead: overhead, BitPerS: a.BitPerS, Airtime: a.Airtime % 100, KeyUp: time.Duration(a.KeyUpMs) * time.Millisecond}
 }
+
+func (a Address) limited() bool { return a.Transport().Airtime > 0 }
 
 func (a Address) String() string { return scheme + a.Device }
 
@@ -65,5 +69,5 @@ func (a Address) String() string { return scheme + a.Device }
 func (a Address) KbitPerS() int { return max(1, a.BitPerS/1000) }
 
 func (a Address) onAir(packet []byte) time.Duration {
-	return time.Duration(len(packet)+overhead) * 8 * time.Second / time.Duration(a.BitPerS)
+	return a.Transport().OnAir(len(packet))
 }

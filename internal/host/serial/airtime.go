@@ -1,32 +1,38 @@
 package serial
 
-import "time"
+import (
+	"time"
 
-// longestQueue is the most airtime that waits in a radio. Its own buffer may hold minutes, which would hide a dead link.
-const longestQueue = 20 * time.Second
+	"harborline.example/voltmesh/internal/mesh/link"
+)
 
 // An airtime is the account of what a radio has been given.
 type airtime struct {
-	idle time.Time // when all will have been sent
-	paid time.Time // when the limit will have made up for it
+	began     time.Time // the allowance counts from then
+	idle      time.Time // when all will have been sent
+	allowance link.Allowance
 }
 
-// admit counts a packet, unless it must be dropped. A quarter of an hour's limit may go at once, and the rest comes evenly.
-// The queue can move a packet into the next hour, so that counts as part of the hour.
+// admit counts a packet, unless it must be dropped. A radio's own buffer may hold minutes, which would hide a dead link.
 func (t *airtime) admit(now time.Time, a Address, packet []byte) bool {
-	later := func(at time.Time, by time.Duration) time.Time { return now.Add(max(0, at.Sub(now)) + by) }
-	cost, limit, paid := a.onAir(packet), time.Hour/100*time.Duration(a.Airtime), t.paid
-	if a.Airtime < 100 {
-		stretch := func(d time.Duration) time.Duration {
-			return time.Duration(float64(d) * float64(time.Hour+longestQueue) / float64(limit*3/4))
-		}
-		if paid = later(paid, stretch(cost)); paid.Sub(now) > stretch(limit/4) {
-			return false
-		}
+	if t.began.IsZero() {
+		t.began = now
 	}
-	if t.idle.Sub(now) > longestQueue {
+	queue := max(0, t.idle.Sub(now))
+	if queue > link.RadioQueue || !t.allowance.Take(now.Sub(t.began), a.Transport(), len(packet)) {
 		return false
 	}
-	t.idle, t.paid = later(t.idle, cost), paid
+	t.idle = now.Add(queue + a.onAir(packet))
 	return true
+}
+
+// Owed says how long a radio's allowance needs to be whole again.
+func (b *Bind) Owed(to link.Endpoint) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a, ours := to.(Address); ours && b.radios[a.Device] != nil {
+		t := &b.radios[a.Device].airtime
+		return t.allowance.Owed(time.Since(t.began))
+	}
+	return 0
 }

@@ -30,24 +30,27 @@ var errNoAirtime = errors.New("its airtime is used up")
 type Bind struct {
 	ctx     context.Context
 	receive func(from link.Endpoint, packet []byte)
+	ledger  ledger
 
 	mu     sync.Mutex
 	radios map[string]*radio // by device
 }
 
 type radio struct {
-	queue chan []byte
+	queue   chan []byte
+	written time.Time // in the ledger
 
 	// Guarded by the Bind's mutex:
-	address Address // as last used
-	airtime airtime
-	served  bool
-	failure error
+	address   Address // as last used
+	airtime   airtime
+	accounted bool // the ledger has been read
+	served    bool
+	failure   error
 }
 
 // NewBind makes one that lasts until ctx ends. It calls receive on each radio's own goroutine.
-func NewBind(ctx context.Context, receive func(from link.Endpoint, packet []byte)) *Bind {
-	return &Bind{ctx: ctx, receive: receive, radios: map[string]*radio{}}
+func NewBind(ctx context.Context, airtime File, receive func(from link.Endpoint, packet []byte)) *Bind {
+	return &Bind{ctx: ctx, receive: receive, ledger: ledger{file: airtime}, radios: map[string]*radio{}}
 }
 
 // Send never waits. It reports false if the endpoint is of another transport.
@@ -63,12 +66,15 @@ func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
 		r = &radio{queue: make(chan []byte, mostQueued)}
 		b.radios[a.Device] = r
 	}
+	if a.limited() && !r.accounted && len(r.queue) == 0 {
+		r.queue <- nil // has it opened anew, if the limit is new
+	}
 	if r.address = a; !r.served {
 		r.served = true
 		go b.serve(r, a)
 	}
 	switch {
-	case len(r.queue) == mostQueued || r.failure != nil && r.failure != errNoAirtime:
+	case len(r.queue) == mostQueued || r.failure != nil && r.failure != errNoAirtime || a.limited() && !r.accounted:
 	case r.airtime.admit(time.Now(), a, packet):
 		r.failure = nil
 		r.queue <- Frame(packet)
@@ -98,7 +104,8 @@ func (b *Bind) locked(do func()) {
 func (b *Bind) serve(r *radio, a Address) {
 	port, err := open(a)
 	if b.locked(func() { r.failure = err }); err == nil {
-		err = b.carry(r, port, a.Baud)
+		b.readAccount(r, a)
+		err = b.carry(r, port, a)
 		b.locked(func() { r.failure = err })
 	}
 	time.Sleep(reopenPause)
@@ -117,7 +124,7 @@ func open(a Address) (serial.Port, error) {
 	return serial.Open(path, &serial.Mode{BaudRate: a.Baud})
 }
 
-func (b *Bind) carry(r *radio, port serial.Port, baud int) error {
+func (b *Bind) carry(r *radio, port serial.Port, opened Address) error {
 	address := func() (a Address) {
 		b.locked(func() { a = r.address })
 		return a
@@ -133,7 +140,11 @@ func (b *Bind) carry(r *radio, port serial.Port, baud int) error {
 		case <-time.After(unusedAfter):
 			return nil
 		case frame := <-r.queue:
-			if _, err := port.Write(frame); err != nil || address().Baud != baud {
+			if a := address(); a.Baud != opened.Baud || a.limited() && !r.accounted {
+				return nil
+			}
+			b.writeAccount(r, opened)
+			if _, err := port.Write(frame); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
@@ -16,8 +17,10 @@ import (
 type Medium struct {
 	Nodes    []identity.Name
 	KbitPerS float64
-	Queue    int // the packets that each node's radio holds
-	Frame    int // if not 0, the radios are serial ones with frames of this length, and links between them know the rate
+	Queue    int           // the packets that each node's radio holds
+	Frame    int           // if not 0, the radios are serial ones with frames of this length, and links between them know the rate
+	Airtime  int           // if not 0, the percentage of any hour in which each of those may send
+	KeyUp    time.Duration // how long each packet holds the medium besides, of which no node is told
 }
 
 // serialOverhead is what such a radio adds to a frame.
@@ -43,14 +46,16 @@ func (s *station) aired(p *port, address node.Endpoint) node.Endpoint {
 type ether struct {
 	radio.Conditions
 	serial link.Transport // or zero
-	turns  []*station     // those with packets; the first is sending
+	keyUp  time.Duration
+	turns  []*station // those with packets; the first is sending
 }
 
 // An aerial is one station's queue for a medium. It outlives the node's process, as a kernel's or a modem's does.
 type aerial struct {
 	*ether
-	room  int
-	queue []queued
+	room      int
+	queue     []queued
+	allowance link.Allowance
 }
 
 type queued struct {
@@ -60,9 +65,9 @@ type queued struct {
 }
 
 func (n *Network) share(m Medium) error {
-	e := &ether{Conditions: radio.Conditions{KbitPerS: m.KbitPerS}}
+	e := &ether{Conditions: radio.Conditions{KbitPerS: m.KbitPerS}, keyUp: m.KeyUp}
 	if m.Frame > 0 {
-		e.serial = link.Transport{MTU: m.Frame, Overhead: serialOverhead, BitPerS: int(1000 * m.KbitPerS)}
+		e.serial = link.Transport{MTU: m.Frame, Overhead: serialOverhead, BitPerS: int(1000 * m.KbitPerS), Airtime: m.Airtime}
 	}
 	for _, name := range m.Nodes {
 		s := n.byName[name]
@@ -77,7 +82,7 @@ func (n *Network) share(m Medium) error {
 // awaitAir queues a packet for the station's medium, or drops it.
 func (s *station) awaitAir(p *port, packet []byte, spent report.Bytes) {
 	a := s.aerial
-	if len(a.queue) == a.room {
+	if len(a.queue) == a.room || !a.allowance.Take(s.shard.now, a.serial, len(packet)) {
 		p.out.Counters.Overflow++
 		return
 	}
@@ -89,12 +94,17 @@ func (s *station) awaitAir(p *port, packet []byte, spent report.Bytes) {
 	}
 }
 
+// AirtimeOwed is part of [node.Radios].
+func (s *station) AirtimeOwed(node.Endpoint) time.Duration {
+	return s.aerial.allowance.Owed(s.shard.now)
+}
+
 func (s *station) takeAir() {
 	size := len(s.aerial.queue[0].packet)
 	if s.aerial.serial.MTU > 0 {
 		size += serialOverhead - radio.Headers
 	}
-	s.schedule(s.shard.now+s.aerial.Airtime(size), &event{kind: airClears})
+	s.schedule(s.shard.now+s.aerial.keyUp+s.aerial.Airtime(size), &event{kind: airClears})
 }
 
 // leaveAir ends the station's turn.

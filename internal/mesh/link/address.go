@@ -22,6 +22,23 @@ func (l *Link) SetSpares(now time.Duration, spares []Endpoint) {
 		l.spares = spares
 		l.addressesChanged(now)
 	}
+	l.followRadio()
+}
+
+// followRadio moves a link from a radio that is not listed to one that is. Such an endpoint is this end's own setting,
+// and to go on using an old one would keep the device at its old options.
+func (l *Link) followRadio() {
+	radio := func(e Endpoint) bool { return e != nil && e.Transport().BitPerS > 0 }
+	listed := append([]Endpoint{l.configured}, l.spares...)
+	i := slices.IndexFunc(listed, radio)
+	for _, used := range []*Endpoint{&l.address, &l.handshake.knocked} {
+		if i >= 0 && radio(*used) && !slices.Contains(listed, *used) {
+			if *used = listed[i]; l.session != nil {
+				l.session.pingOwed = true
+			}
+			l.wake()
+		}
+	}
 }
 
 // Address is where the friend was last heard, or else where it is dialled.

@@ -45,7 +45,7 @@ func (l *Link) call(now time.Duration, addresses []Endpoint) {
 	}
 	h.callAt, h.calledAt = now+max(callGap, gap), now
 	for _, to := range addresses {
-		if proof != nil && len(packet) <= to.Transport().MTU && l.mayEmit(now, to, len(packet)) {
+		if proof != nil && len(packet) <= to.Transport().MTU && s.owed(to) <= nearlyWhole && l.mayEmit(now, to, len(packet)) {
 			s.handler.Transmit(to, packet)
 		}
 	}

@@ -1,5 +1,7 @@
 package link
 
+import "time"
+
 // An Endpoint is a place at which a friend may be reached. Only the host knows what it stands for. Two that stand for
 // the same place are equal, and nil is none.
 type Endpoint interface {
@@ -19,4 +21,8 @@ type Transport struct {
 	Lossless bool
 	// BitPerS is the rate of a radio channel on which both ends take turns, or 0 for any other way.
 	BitPerS int
+	// Airtime is the percentage of any hour in which that radio may send, or 0 if it has no limit.
+	Airtime int
+	// KeyUp is how long that radio holds the channel for each packet, besides the time of its bytes.
+	KeyUp time.Duration
 }

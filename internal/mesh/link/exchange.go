@@ -22,29 +22,39 @@ func (t Transport) exchange() time.Duration {
 	if t.BitPerS == 0 {
 		return 0
 	}
-	return time.Duration(2*(barePacket+t.Overhead)) * 8 * time.Second / time.Duration(t.BitPerS)
+	return 2 * t.OnAir(barePacket)
 }
 
 // idleGap is the least time between packets that nobody waits for.
-func (t Transport) idleGap() time.Duration { return min(idleExchanges*t.exchange(), longestIdle) }
+func (t Transport) idleGap() time.Duration {
+	return min(max(idleExchanges*t.exchange(), t.rationedGap()), longestIdle)
+}
+
+// rationedGap is the time in which a limit on airtime allows ten exchanges, or 0.
+func (t Transport) rationedGap() time.Duration {
+	if t.Airtime == 0 {
+		return 0
+	}
+	return 10 * t.exchange() * 100 / time.Duration(t.Airtime)
+}
 
 // frameTime is how long an answer may wait for the channel.
 func (t Transport) frameTime() time.Duration { return frameExchanges * t.exchange() }
 
 // rested takes a round trip, before the meter does. Idle pings are too few for an average to forget the last queue.
 func (l *Link) rested(f *flight, rtt time.Duration) {
-	if m, gap := &l.meter, l.address.Transport().idleGap(); gap > 0 && rtt > 0 && f.sentAt-m.sampledAt >= gap {
+	if m, gap := &l.meter, l.timing(l.address).idleGap(); gap > 0 && rtt > 0 && f.sentAt-m.sampledAt >= gap {
 		m.smooth, m.vary = min(m.smooth, rtt), min(m.vary, rtt/4)
 	}
 }
 
 // mayDial counts a dial on a radio channel, unless the last was too recent. The friend's other addresses keep their pace.
 func (l *Link) mayDial(now time.Duration, to Endpoint) bool {
-	exchange, b := to.Transport().exchange(), &l.budget
+	exchange, b := l.timing(to).exchange(), &l.budget
 	if exchange == 0 {
 		return true
 	}
-	if now < b.airAt[to] {
+	if now < b.airAt[to] || !l.affordsDial(now, to, now-b.airAt[to]) {
 		return false
 	}
 	if b.airAt == nil {

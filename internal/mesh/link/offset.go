@@ -51,7 +51,7 @@ func (l *Link) giveReading(leaves time.Duration, f *frame) {
 	f.asksReading, o.asks = o.asks, false
 	if o.owes || f.ack.first && (o.given < firstReadings || leaves >= o.tellAt) {
 		o.owes, o.given = false, min(o.given+1, firstReadings)
-		f.reading, o.tellAt = max(leaves, time.Millisecond), leaves+max(readingGap, 32*l.address.Transport().idleGap())
+		f.reading, o.tellAt = max(leaves, time.Millisecond), leaves+max(readingGap, 32*l.timing(l.address).idleGap())
 	}
 }
 

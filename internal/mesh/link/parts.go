@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -50,14 +51,24 @@ func (c *carried) part(i, of byte) frame {
 	return f
 }
 
-// sendParts sends the parts of a parcel that have not been acknowledged.
+// sendParts sends the parts of a parcel that have not been acknowledged, as far as there is airtime.
 func (l *Link) sendParts(now time.Duration, c *carried) {
 	l.split(c)
 	l.probe(now, c)
+	resumed := c.held
+	c.held = false
 	for i := range c.parts {
-		if c.arrived>>i&1 == 0 {
-			l.launch(now, c.part(i, c.parts), c)
+		flying := func(f flight) bool {
+			return f.parcel == c && f.part == i && f.parts == c.parts && f.number > c.sentAfter && (!f.missed || f.unproven)
 		}
+		if c.arrived>>i&1 != 0 || resumed && slices.ContainsFunc(l.session.flights, flying) {
+			continue
+		}
+		if l.frameWait(now) > 0 {
+			c.resend, c.held = true, true
+			return
+		}
+		l.launch(now, c.part(i, c.parts), c)
 	}
 }
 

@@ -1,0 +1,79 @@
+package serial
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+)
+
+const (
+	// An account may be this far ahead of its entry, so that an idle link causes no writes. A start counts that as used.
+	unwritten    = link.AllowanceSpan / 16
+	diskPatience = 3 * time.Second
+)
+
+// A File outlasts the process. One that is not there reads as empty.
+type File interface {
+	Read(context.Context) ([]byte, error)
+	Save(context.Context, []byte) error
+}
+
+// A ledger keeps the radios' accounts over a restart, as the time of day at which each will be whole.
+type ledger struct {
+	mu   sync.Mutex
+	file File
+}
+
+// edit changes a device's entry, which is zero if there is none.
+func (l *ledger) edit(now time.Time, device string, change func(wholeAt time.Time) time.Time) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), diskPatience)
+	defer cancel()
+	text, err := l.file.Read(ctx)
+	if err != nil {
+		return err
+	}
+	entries := map[string]time.Time{}
+	if len(text) > 0 && (json.Unmarshal(text, &entries) != nil || entries == nil) {
+		entries = map[string]time.Time{device: now.Add(link.AllowanceSpan)}
+	}
+	entries[device] = change(entries[device])
+	if text, err = json.Marshal(entries); err != nil {
+		return err
+	}
+	return l.file.Save(ctx, text)
+}
+
+// owed is what earlier runs may have used. That is all of it, unless the file can be both read and written.
+func (l *ledger) owed(now time.Time, device string) (owed time.Duration) {
+	if l.edit(now, device, func(wholeAt time.Time) time.Time {
+		if !wholeAt.IsZero() {
+			owed = min(max(0, wholeAt.Sub(now)), link.AllowanceSpan-unwritten) + unwritten
+		}
+		return now.Add(owed - unwritten)
+	}) != nil {
+		return link.AllowanceSpan
+	}
+	return owed
+}
+
+// readAccount is due before a radio with a limit sends anything.
+func (b *Bind) readAccount(r *radio, a Address) {
+	if a.limited() && !r.accounted {
+		owed := b.ledger.owed(time.Now(), a.Device)
+		b.locked(func() { r.airtime.began, r.airtime.allowance, r.accounted = time.Now(), link.Allowance(owed), true })
+	}
+}
+
+// writeAccount comes before each frame. A disk that fails stops no mail.
+func (b *Bind) writeAccount(r *radio, a Address) {
+	now, owed := time.Now(), b.Owed(a)
+	if owed > max(0, r.written.Sub(now))+unwritten {
+		r.written = now.Add(owed).Round(0) // by the time of day, so that it is written again if the clock is set on
+		b.ledger.edit(now, a.Device, func(time.Time) time.Time { return r.written })
+	}
+}

@@ -1,0 +1,49 @@
+package serial
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+)
+
+type file struct {
+	text            []byte
+	unread, unsaved error
+}
+
+func (f *file) Read(context.Context) ([]byte, error) { return f.text, f.unread }
+
+func (f *file) Save(_ context.Context, text []byte) error {
+	f.text = text
+	return f.unsaved
+}
+
+func TestRestartsRenewNoAirtime(t *testing.T) {
+	a, packet := Address{Device: "/dev/ttyS0", BitPerS: 9600, Airtime: 1}, make([]byte, 100)
+	for _, perRun := range []int{1, 7, 1000} {
+		disk, sent := new(file), time.Duration(0)
+		for range 200 {
+			b, r := NewBind(t.Context(), disk, nil), new(radio)
+			b.radios[a.Device] = r
+			b.readAccount(r, a)
+			for i := 0; i < perRun && r.airtime.admit(time.Now(), a, packet); i++ {
+				b.writeAccount(r, a)
+				sent += a.onAir(packet)
+			}
+		}
+		if sent == 0 || sent > 10*time.Second {
+			t.Errorf("with %d frames a run, it sent for %v at once, and 9 s are allowed", perRun, sent)
+		}
+	}
+}
+
+func TestALedgerInDoubtLeavesNothingInHand(t *testing.T) {
+	for _, disk := range []*file{{unread: io.EOF}, {unsaved: io.EOF}, {text: []byte("{")}, {text: []byte("null")}, {text: []byte(`{"d":"9999-01-01T00:00:00Z"}`)}} {
+		if owed := (&ledger{file: disk}).owed(time.Now(), "d"); owed != link.AllowanceSpan {
+			t.Errorf("%+v: %v are owed", disk, owed)
+		}
+	}
+}

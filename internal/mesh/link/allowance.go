@@ -1,0 +1,125 @@
+package link
+
+import "time"
+
+// A radio may be allowed only a share of each hour, for all of its links together. The host keeps that account, and drops
+// what would overdraw it. Links ask first, since a drop looks like loss, and tries would then take all airtime as it came back.
+// Each kind of packet leaves some in hand for those that matter more:
+//
+//   - Pings and answers of a link that is up may use the last of it. So a link outlasts a wait.
+//   - Other tries within a session leave half of the reserve, and parcels wait for all of it.
+//   - A handshake waits until the session could be paid for too.
+//   - Dials that go unanswered keep their pace only while the allowance is nearly whole.
+const (
+	// RadioQueue is the most airtime that a host lets wait in a radio. It can move a packet into the next hour.
+	RadioQueue = 20 * time.Second
+	// AllowanceSpan is how long a used-up allowance takes to be whole. That is a quarter of an hour's limit, and the rest comes evenly.
+	AllowanceSpan = (time.Hour + RadioQueue) / 3
+
+	reserveExchanges = 4
+	sessionExchanges = 12
+	nearlyWhole      = AllowanceSpan / 4
+	// So many dials in a row need not wait for it to be nearly whole.
+	eagerDials = 4
+)
+
+// An Allowance is a radio's account, kept as the time at which it will be whole again.
+type Allowance time.Duration
+
+// Owed is how long that is from now.
+func (a Allowance) Owed(now time.Duration) time.Duration { return max(0, time.Duration(a)-now) }
+
+// Take counts a packet, unless it must be dropped.
+func (a *Allowance) Take(now time.Duration, t Transport, bytes int) bool {
+	if t.Airtime == 0 {
+		return true
+	}
+	owed := a.Owed(now) + t.earning(t.OnAir(bytes))
+	if owed <= AllowanceSpan {
+		*a = Allowance(now + owed)
+	}
+	return owed <= AllowanceSpan
+}
+
+// OnAir is how long a packet takes on a radio channel.
+func (t Transport) OnAir(bytes int) time.Duration {
+	return t.KeyUp + time.Duration(bytes+t.Overhead)*8*time.Second/time.Duration(t.BitPerS)
+}
+
+// burst is the airtime of a whole allowance.
+func (t Transport) burst() time.Duration { return time.Hour / 400 * time.Duration(t.Airtime) }
+
+// earning is how long so much airtime takes to come back.
+func (t Transport) earning(air time.Duration) time.Duration {
+	return time.Duration(float64(air) * float64(AllowanceSpan) / float64(t.burst()))
+}
+
+func (t Transport) reserve() time.Duration { return min(reserveExchanges*t.exchange(), t.burst()/6) }
+
+func (t Transport) sessionCost() time.Duration {
+	return min(sessionExchanges*t.exchange(), t.burst()/2)
+}
+
+func (s *Set) owed(to Endpoint) time.Duration {
+	if s.Owed == nil || to.Transport().Airtime == 0 {
+		return 0
+	}
+	return s.Owed(to)
+}
+
+// airWait is how long until so much airtime is in hand, or all that can be.
+func (s *Set) airWait(to Endpoint, air time.Duration) time.Duration {
+	owed := s.owed(to)
+	if owed == 0 {
+		return 0
+	}
+	return max(0, owed+min(0, to.Transport().earning(air)-AllowanceSpan))
+}
+
+// frameWait is how long until a frame of a parcel may go. Mail to one friend does not keep another from linking.
+func (l *Link) frameWait(now time.Duration) time.Duration {
+	t := l.address.Transport()
+	if t.Airtime == 0 {
+		return 0
+	}
+	keep := t.reserve()
+	if now < l.set.shortUntil {
+		keep += t.sessionCost()
+	}
+	return l.set.airWait(l.address, keep+t.OnAir(t.MTU))
+}
+
+// affordsTry reports whether any packet at all may go there.
+func (l *Link) affordsTry(to Endpoint) bool {
+	return l.state == Up && to == l.address || l.set.airWait(to, to.Transport().reserve()/2) == 0
+}
+
+// affordsSession is asked before a dial or an answer. If a friend that is heard must wait, parcels save up for it.
+func (l *Link) affordsSession(now time.Duration, to Endpoint, besides time.Duration) bool {
+	t := to.Transport()
+	wait := l.set.airWait(to, t.sessionCost()+besides)
+	if wait > 0 && l.budget.heardAt != 0 {
+		l.set.shortUntil = max(l.set.shortUntil, l.budget.heardAt+wait+2*t.slowDialGap())
+	}
+	return wait == 0
+}
+
+func (t Transport) slowDialGap() time.Duration { return 2 * t.rationedGap() }
+
+// affordsDial takes the time since a dial there was first due.
+func (l *Link) affordsDial(now time.Duration, to Endpoint, overdue time.Duration) bool {
+	t := to.Transport()
+	return (l.handshake.dials < eagerDials || l.set.owed(to) <= nearlyWhole || overdue >= t.slowDialGap()) && l.affordsSession(now, to, t.reserve())
+}
+
+// Scarcity is how long the airtime for so many bytes takes to come back, if the allowance is nearly used up, or else 0.
+func (l *Link) Scarcity(bytes int) time.Duration {
+	if l.address == nil || l.set.owed(l.address) == 0 {
+		return 0
+	}
+	t := l.address.Transport()
+	if l.set.airWait(l.address, t.reserve()+t.OnAir(t.MTU)+t.burst()/4) == 0 {
+		return 0
+	}
+	return t.earning(t.OnAir(barePacket + bytes))
+}

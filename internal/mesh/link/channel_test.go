@@ -1,0 +1,32 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+type modem int // its rate
+
+func (m modem) Transport() Transport { return Transport{MTU: 255, Overhead: 12, BitPerS: int(m)} }
+func (modem) String() string         { return "modem" }
+
+func TestARadiosNewOptionsReplaceTheOld(t *testing.T) {
+	l := newPair(1).ends[0].At(0)
+	l.address = modem(1200)
+	l.Configure(0, modem(2400), 0)
+	if l.SetSpares(0, nil); len(l.addresses()) != 1 || l.Address() != modem(2400) {
+		t.Errorf("it dials %#v", l.addresses())
+	}
+}
+
+func TestWhatIsOverheardOnAChannelBlamesNoFriend(t *testing.T) {
+	e := newPair(1).ends[0]
+	l := e.At(0)
+	e.Receive(0, 0, modem(1200), []byte("\x82 another station's beacon"))
+	e.Receive(0, 0, modem(1200), append(wire.AppendID([]byte{version | kindDial}, l.ID), make([]byte, 100)...))
+	if l.Trouble() != "" || l.OtherKey(time.Second) {
+		t.Errorf("the trouble is %q; another key: %v", l.Trouble(), l.OtherKey(time.Second))
+	}
+}

@@ -1,0 +1,102 @@
+package node_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// rationed starts a mast, n0, and its friends on one channel with a limit on airtime.
+func rationed(t *testing.T, seed uint64, kbitPerS float64, percent, friends int) *sim.Network {
+	channel := sim.Medium{Nodes: []identity.Name{nth(0)}, KbitPerS: kbitPerS, Queue: 64, Frame: 255, Airtime: percent}
+	var links []sim.Link
+	for i := range friends {
+		channel.Nodes, links = append(channel.Nodes, nth(1+i)), append(links, cable(nth(0), nth(1+i), ms, 1000))
+	}
+	net, err := sim.New(links, sim.Options{Seed: seed, Workers: 1, Media: []sim.Medium{channel}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return net
+}
+
+func TestMailWaitsForAirtimeAndThenGoesOn(t *testing.T) {
+	for _, c := range []struct {
+		kbitPerS, loss          float64
+		percent, bytes, senders int
+		within                  time.Duration
+	}{
+		{9.6, 0, 1, 5700, 1, 5 * time.Minute},
+		{9.6, 0, 1, 9000, 2, 4 * time.Hour},
+		{9.6, 0.1, 1, 9000, 1, 4 * time.Hour},
+		{9.6, 0, 10, 64_000, 2, 30 * time.Minute},
+		{1.2, 0, 10, 9000, 1, 75 * time.Minute},
+	} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(c, seed), func(t *testing.T) {
+				net, body := rationed(t, seed, c.kbitPerS, c.percent, 1), make([]byte, c.bytes)
+				rand.NewChaCha8([32]byte{}).Read(body)
+				net.Change(nth(0), nth(1), func(w *radio.Conditions) { w.Loss = c.loss })
+				net.Run(20 * time.Second)
+				for i := range c.senders {
+					net.Send(nth(i), mail.Offer{To: nth(1 - i), Body: body, Deadline: 24 * time.Hour})
+				}
+				if !net.RunUntil(c.within, func() bool { return len(net.Inbox(nth(0)))+len(net.Inbox(nth(1))) == c.senders }) {
+					t.Errorf("it has not arrived; the link is %+v", friendStatus(t, net, nth(0), nth(1)))
+				}
+			})
+		}
+	}
+}
+
+func TestAnAbsentFriendLeavesTheOthersTheirAirtime(t *testing.T) {
+	for seed, absence := range []time.Duration{3 * time.Minute, 20 * time.Minute, 3 * time.Hour} {
+		t.Run(absence.String(), func(t *testing.T) {
+			net := rationed(t, uint64(seed), 9.6, 1, 2)
+			deliverSize(t, net, nth(0), nth(1), 12, time.Minute)
+			net.Run(10 * time.Second)
+			net.Kill(nth(2))
+			net.Run(absence)
+			deliverSize(t, net, nth(0), nth(1), 12, 30*time.Second)
+			net.Start(nth(2))
+			deliverSize(t, net, nth(0), nth(2), 12, 90*time.Minute) // its catch-up may have to be saved up for
+		})
+	}
+}
+
+func TestARadioThatIsSlowToKeyUpDoesNotJamItself(t *testing.T) {
+	for _, kbitPerS := range []float64{9.6, 64} {
+		for seed, keyUp := range []time.Duration{0, 100 * ms, 300 * ms, 500 * ms, 800 * ms} {
+			channel := sim.Medium{Nodes: []identity.Name{nth(0), nth(1)}, KbitPerS: kbitPerS, Queue: 1000, Frame: 255, KeyUp: keyUp}
+			net, err := sim.New(line(2), sim.Options{Seed: uint64(seed), Workers: 1, Media: []sim.Medium{channel}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			deliverSize(t, net, nth(0), nth(1), 12, time.Minute)
+			deliverSize(t, net, nth(0), nth(1), 5000, 3*time.Minute)
+			net.Run(5 * time.Minute)
+			before := net.TotalCounters().Packets
+			bytes := onAir(net, func() { net.Run(time.Hour) })
+			idle := float64(bytes)*8/1000/kbitPerS + float64(net.TotalCounters().Packets-before)*keyUp.Seconds()
+			if idle > 0.03*3600 {
+				t.Errorf("at %v kbit/s and %v, an idle link sent for %.0f s in an hour", kbitPerS, keyUp, idle)
+			}
+		}
+	}
+}
+
+func TestALeafWithOneAnchorLeavesItsRadioIdle(t *testing.T) {
+	for leaves := 2; leaves <= 4; leaves++ {
+		net := rationed(t, 1, 2.4, 0, leaves)
+		net.Run(20 * time.Minute)
+		if share := float64(onAir(net, func() { net.Run(time.Hour) })/leaves) / (300 * 3600); share > 0.015 {
+			t.Errorf("each of %d idle links took %.1f%% of the channel", leaves, 100*share)
+		}
+	}
+}
