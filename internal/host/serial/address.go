@@ -65,9 +65,6 @@ func (a Address) limited() bool { return a.Transport().Airtime > 0 }
 
 func (a Address) String() string { return scheme + a.Device }
 
-// KbitPerS is the nominal rate of a link over it.
-func (a Address) KbitPerS() int { return max(1, a.BitPerS/1000) }
-
 func (a Address) onAir(packet []byte) time.Duration {
 	return a.Transport().OnAir(len(packet))
 }

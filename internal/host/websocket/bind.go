@@ -33,6 +33,7 @@ type Bind struct {
 	ctx     context.Context
 	receive func(from link.Endpoint, packet []byte)
 	proxy   func(*http.Request) (*url.URL, error)
+	places  places
 
 	mu        sync.Mutex
 	dialled   map[URL]*outgoing

@@ -101,7 +101,7 @@ func (b *Bind) Failure(to link.Endpoint) error {
 func (b *Bind) connect(to URL, dial []byte) (*ws.Conn, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, dialTimeout)
 	defer cancel()
-	client := &http.Client{Transport: opener(b.proxy), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	client := &http.Client{Transport: opener{b.proxy, &b.places}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	conn, _, err := ws.Dial(ctx, string(to), &ws.DialOptions{HTTPClient: client, HTTPHeader: http.Header{dialHeader: {base64.StdEncoding.EncodeToString(dial)}}})
 	if cause, ok := errors.AsType[*url.Error](err); ok {
 		err = cause.Err
@@ -111,25 +111,28 @@ func (b *Bind) connect(to URL, dial []byte) (*ws.Conn, error) {
 
 // An opener sends one request by the proxy that it names. Package http would ask an HTTP proxy to forward one that has no
 // TLS, and few of them pass an upgrade on. So that gets a tunnel too, as RFC 6455 says.
-type opener func(*http.Request) (*url.URL, error)
+type opener struct {
+	proxy  func(*http.Request) (*url.URL, error)
+	places *places
+}
 
 func (o opener) RoundTrip(r *http.Request) (*http.Response, error) {
-	proxy, err := o(r)
+	proxy, err := o.proxy(r)
 	if err != nil {
 		return nil, err
 	}
-	t := &http.Transport{Proxy: http.ProxyURL(proxy), MaxResponseHeaderBytes: longestHeader}
+	t := &http.Transport{Proxy: http.ProxyURL(proxy), DialContext: o.places.dial, MaxResponseHeaderBytes: longestHeader}
 	defer t.CloseIdleConnections()
 	if proxy != nil && proxy.Scheme == "http" && r.URL.Scheme == "http" {
 		t.Proxy, t.DialContext = nil, func(_ context.Context, _, address string) (net.Conn, error) {
-			return tunnel(r.Context(), proxy, address)
+			return o.tunnel(r.Context(), proxy, address)
 		}
 	}
 	return t.RoundTrip(r)
 }
 
-func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
+func (o opener) tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
+	conn, err := o.places.dial(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
 	if err != nil {
 		return nil, fmt.Errorf("the proxy: %w", err)
 	}

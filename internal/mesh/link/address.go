@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// tryGap is the least time between the pings that a bad link sends to its friend's other addresses.
-	tryGap = 250 * time.Millisecond
 	// A NAT or firewall can keep a wrong entry for as long as packets refresh it. So after dialsBeforeOtherPort
 	// have failed, every otherPortEvery-th dial goes from another port as well.
 	dialsBeforeOtherPort = 12
@@ -28,11 +26,10 @@ func (l *Link) SetSpares(now time.Duration, spares []Endpoint) {
 // followRadio moves a link from a radio that is not listed to one that is. Such an endpoint is this end's own setting,
 // and to go on using an old one would keep the device at its old options.
 func (l *Link) followRadio() {
-	radio := func(e Endpoint) bool { return e != nil && e.Transport().BitPerS > 0 }
 	listed := append([]Endpoint{l.configured}, l.spares...)
-	i := slices.IndexFunc(listed, radio)
+	i := slices.IndexFunc(listed, isRadio)
 	for _, used := range []*Endpoint{&l.address, &l.handshake.knocked} {
-		if i >= 0 && radio(*used) && !slices.Contains(listed, *used) {
+		if i >= 0 && isRadio(*used) && !slices.Contains(listed, *used) {
 			if *used = listed[i]; l.session != nil {
 				l.session.pingOwed = true
 			}
@@ -57,21 +54,4 @@ func (l *Link) addresses() (all []Endpoint) {
 		}
 	}
 	return all
-}
-
-// tryOtherAddresses pings them while a bad link misses its answers. Each end follows the newest packet that it hears,
-// so the link settles on a way that works.
-func (l *Link) tryOtherAddresses(now time.Duration) {
-	if l.session.misses == 0 || now < l.tryAt || l.delay == 0 || l.state.InCircuit() && !l.meter.lossy() && l.meter.grade == fair {
-		return
-	}
-	l.tryAt = now + max(tryGap, l.likely(mtu))
-	usual := l.address
-	for _, l.address = range l.addresses() {
-		if l.address != usual {
-			l.ping(now)
-			l.session.flights[len(l.session.flights)-1].missed = true // nothing waits for it
-		}
-	}
-	l.address = usual
 }

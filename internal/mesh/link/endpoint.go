@@ -26,3 +26,6 @@ type Transport struct {
 	// KeyUp is how long that radio holds the channel for each packet, besides the time of its bytes.
 	KeyUp time.Duration
 }
+
+// isRadio reports whether an endpoint is a channel. A packet from there may be anybody's, and for anybody.
+func isRadio(e Endpoint) bool { return e != nil && e.Transport().BitPerS > 0 }

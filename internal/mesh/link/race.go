@@ -28,7 +28,8 @@ type race struct {
 	sentAt, nextAt time.Duration
 	wins           int
 	rivals         int    // how many have had their turn
-	sent, heard    uint32 // the numbers of the latest soundings, which are even. An echo has the next.
+	sent, awaited  uint32 // the numbers of the latest sounding and of the rival's, which are even. An echo has the next.
+	heard          window
 
 	left      Endpoint // packets that were on their way from there do not move the link back
 	leftUntil time.Duration
@@ -71,6 +72,7 @@ func (l *Link) toBeat(rival Endpoint) time.Duration {
 func (l *Link) soundRival(now time.Duration, rival Endpoint) {
 	r := &l.session.race
 	r.rival, r.sentAt, r.nextAt, r.sent = rival, now, now+raceGap, r.sent+2
+	r.awaited = r.sent
 	l.sendSounding(now, rival, r.sent)
 }
 
@@ -90,10 +92,11 @@ func (l *Link) receiveSounding(now time.Duration, from Endpoint, index uint16, p
 	}
 	r, number := &s.race, binary.BigEndian.Uint32(packet[3:])
 	switch {
-	case number%2 == 0 && number > r.heard:
-		r.heard = number
+	case number%2 == 0 && r.heard.add(number):
 		l.sendSounding(now, from, number+1)
-	case number == r.sent+1 && from == r.rival:
+	case s.trial.sent[number-1] != nil:
+		l.hearTrialEcho(now, number-1)
+	case number == r.awaited+1 && from == r.rival:
 		r.rival = nil
 		l.hearEcho(now, from)
 	default:
@@ -111,8 +114,14 @@ func (l *Link) hearEcho(now time.Duration, rival Endpoint) {
 		l.soundRival(now, rival)
 		return
 	}
-	r.left, r.leftUntil = l.address, now+2*l.meter.timeout()
-	l.address, l.slowness, l.narrows, l.session.pingOwed = rival, slowness{}, narrows{}, true
+	l.session.trial = newTrial(rival, r.wins)
+	l.move(now, rival, 2*l.meter.timeout())
+}
+
+// move gives the friend that long to follow.
+func (l *Link) move(now time.Duration, to Endpoint, patience time.Duration) {
+	l.session.race.left, l.session.race.leftUntil = l.address, now+patience
+	l.address, l.slowness, l.narrows, l.session.pingOwed = to, slowness{}, narrows{}, true
 	l.wake()
 }
 

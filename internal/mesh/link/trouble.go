@@ -22,7 +22,7 @@ type mismatch struct {
 func (s *Set) hearOtherVersion(now time.Duration, from Endpoint, first byte, sender wire.ID) {
 	for l := range s.All() {
 		named := first&kindMask == kindDial && sender == l.ID
-		placed := !overheard(from) && (from == l.address || from == l.configured || slices.Contains(l.spares, from))
+		placed := !isRadio(from) && (from == l.address || from == l.configured || slices.Contains(l.spares, from))
 		if l.session != nil || !named && !placed {
 			continue
 		}
@@ -35,9 +35,6 @@ func (s *Set) hearOtherVersion(now time.Duration, from Endpoint, first byte, sen
 		}
 	}
 }
-
-// overheard reports whether a packet from there may be anybody's, and for anybody.
-func overheard(from Endpoint) bool { return from != nil && from.Transport().BitPerS > 0 }
 
 func (s *Set) troubled(l *Link) {
 	if s.Troubled != nil {

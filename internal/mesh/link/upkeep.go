@@ -33,12 +33,13 @@ type upkeep struct {
 	gap    time.Duration // after each pingBytes of tries
 	paidAt time.Duration // when all gaps so far will have passed
 
-	roundTrips, waits latest
-	answeredAt        time.Duration
-	quiet             bool          // there have been tries since then
-	quietSince        time.Duration // the first of them
-	clearAt           time.Duration // when it last had no reason to suspect a jam
-	crowd             Fading
+	roundTrips, waits    latest
+	answeredAt           time.Duration
+	quiet                bool          // there have been tries since then
+	quietSince           time.Duration // the first of them
+	clearAt              time.Duration // when it last had no reason to suspect a jam
+	crowd                Fading
+	dialHeardAt, dialGap time.Duration // the latest dial of any friend, and the mean time between them
 }
 
 func (u *upkeep) cost(bytes int) time.Duration { return u.gap * time.Duration(bytes) / pingBytes }
@@ -79,7 +80,17 @@ func (s *Set) gapNow(now time.Duration) time.Duration {
 	if !u.quiet || links < lateLinks {
 		return gap
 	}
-	return max(gap, min((now-u.quietSince)/4, quietGap, idleRedial/links), min((now-u.clearAt)/2, jammedRound/links))
+	return max(gap, min((now-u.quietSince)/4, quietGap, idleRedial/links), min((now-u.clearAt)/2, jammedRound/links, u.heardGap(now)))
+}
+
+func (u *upkeep) hearDial(now time.Duration) {
+	u.dialHeardAt, u.dialGap = now, u.dialGap+(min(now-u.dialHeardAt, jammedRound)-u.dialGap)/8
+}
+
+// heardGap is a little longer than that between friends' dials. Those in a jam slow down together, so friends that keep
+// their pace hear nothing of this node, and a longer gap would only make it late after that cut.
+func (u *upkeep) heardGap(now time.Duration) time.Duration {
+	return max(quietGap, max(u.dialGap, now-u.dialHeardAt)*3/2)
 }
 
 // congested reports whether tries must wait though friends are heard. What goes unanswered is then more likely late than lost.

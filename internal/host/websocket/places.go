@@ -1,0 +1,39 @@
+package websocket
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// lookUpPatience is how long a name that has worked before waits for a name server.
+const lookUpPatience = 3 * time.Second
+
+// places remember where each host was last reached: in a storm, name servers go before links do.
+type places struct {
+	resolver *net.Resolver // or nil for the usual one
+	last     sync.Map      // by host and port
+}
+
+func (p *places) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if last, known := p.last.Load(address); known && !p.resolves(ctx, address) {
+		// If this fails, a name server that is only slow may have a new address.
+		if conn, err := (&net.Dialer{Timeout: dialTimeout / 2}).DialContext(ctx, network, last.(string)); err == nil {
+			return conn, nil
+		}
+	}
+	conn, err := (&net.Dialer{Resolver: p.resolver}).DialContext(ctx, network, address)
+	if err == nil {
+		p.last.Store(address, conn.RemoteAddr().String())
+	}
+	return conn, err
+}
+
+func (p *places) resolves(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, lookUpPatience)
+	defer cancel()
+	host, _, _ := net.SplitHostPort(address)
+	_, err := p.resolver.LookupHost(ctx, host)
+	return err == nil
+}

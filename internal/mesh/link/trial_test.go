@@ -1,0 +1,58 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALinkKeepsToTheWayThatWorksInBothDirections(t *testing.T) {
+	for name, c := range map[string]struct{ oneWayLoss, spareLoss float64 }{
+		"the quick way barely works": {0.93, 0}, "it is cut one way, and the spare is lossy": {1, 0.4},
+	} {
+		for seed := range uint64(24) {
+			p, delay := newPair(seed), 300*ms
+			p.delay = 10 * ms
+			for i, e := range p.ends {
+				e.handler = secondWay{e, &delay, &c.spareLoss}
+				e.At(0).SetSpares(0, []Endpoint{place{uint16(2 - i), true}})
+			}
+			p.run(time.Minute)
+			p.ahead = func(f inFlight) {
+				if f.from == p.ends[seed%2].address && p.dice.Float64() < c.oneWayLoss {
+					p.air[0].to = nil
+				}
+			}
+			p.trickle(30 * time.Second)
+			wrong := 0
+			for range 120 {
+				p.trickle(time.Second)
+				for _, e := range p.ends {
+					if l := e.At(0); !l.Address().(place).ipv4 || !l.State().InCircuit() {
+						wrong++
+					}
+				}
+			}
+			if wrong > 12 {
+				t.Errorf("%s, seed %d: %d of 240 looks found it down or on the wrong way", name, seed, wrong)
+			}
+		}
+	}
+}
+
+func TestALinkHasARadiosRateOnlyWhileItUsesTheRadio(t *testing.T) {
+	p := newPair(1)
+	for _, e := range p.ends {
+		e.handler = radioWay{e}
+	}
+	l := p.ends[0].At(0)
+	l.Configure(0, quickRadio{place{port: 2}}, 1000)
+	for _, c := range []struct {
+		loss     float64
+		kbitPerS int
+	}{{0, 1000}, {1, 64}, {0, 1000}} {
+		p.loss = c.loss
+		if p.run(2 * time.Minute); l.KbitPerS() != c.kbitPerS {
+			t.Errorf("at %#v it has %d kbit/s", l.Address(), l.KbitPerS())
+		}
+	}
+}
