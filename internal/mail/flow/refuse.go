@@ -155,6 +155,13 @@ func (p *Path[T]) Outruns(now time.Duration, size int) bool {
 	return p.paused
 }
 
+// Unproven reports whether more is waiting than a usual radio could soon carry, or than the path is known to, and
+// its rate is still being measured. If none of the node's links has a rate, nothing else would bound such a burst.
+func (p *Path[T]) Unproven(now time.Duration) bool {
+	return !p.Silent() && p.Limit().Thin == 0 && now < p.meter.since+gathering &&
+		p.waiting.cost() > max(relay.LeastUsualRate, p.rate(now))*Patience.Seconds()
+}
+
 // room is how many bytes of bodies may wait. It is limited if it comes from a rate, and not from the lead.
 func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, limited bool) {
 	wait, flooded := Patience, recent(now, p.refusedAt)
@@ -171,6 +178,9 @@ func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, 
 		room = max(room, carried(relay.Rate(p.Limit())))
 	default:
 		least := lead(size, slowestLink)
+		if slowestLink == 0 && !p.Silent() && p.markedAt > p.meter.since && now >= p.meter.since+gathering { // its rate is the way's
+			least = leastLead
+		}
 		if p.answering && !p.Congested(now) { // what is under way may be that much, on a path that keeps up
 			least += float64(p.begun.bytes)
 		}
