@@ -32,7 +32,7 @@ func TestMailWaitsForAirtimeAndThenGoesOn(t *testing.T) {
 		percent, bytes, senders int
 		within                  time.Duration
 	}{
-		{9.6, 0, 1, 5700, 1, 5 * time.Minute},
+		{9.6, 0, 1, 5700, 1, 4 * time.Minute},
 		{9.6, 0, 1, 9000, 2, 4 * time.Hour},
 		{9.6, 0.1, 1, 9000, 1, 4 * time.Hour},
 		{9.6, 0, 10, 64_000, 2, 30 * time.Minute},
@@ -65,7 +65,7 @@ func TestAnAbsentFriendLeavesTheOthersTheirAirtime(t *testing.T) {
 			net.Run(absence)
 			deliverSize(t, net, nth(0), nth(1), 12, 30*time.Second)
 			net.Start(nth(2))
-			deliverSize(t, net, nth(0), nth(2), 12, 90*time.Minute) // its catch-up may have to be saved up for
+			deliverSize(t, net, nth(0), nth(2), 12, 15*time.Minute) // its catch-up may have to be saved up for
 		})
 	}
 }

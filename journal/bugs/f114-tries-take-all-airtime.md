@@ -9,6 +9,8 @@
 
 ## What is left
 
-All figures are simulated. Mail that outruns the allowance takes three to five times its usual bytes: a letter of 20 kB at 9,600 bit/s and 1% took about 3 h 20 min and 260 kB, against 53 kB with no limit. Without the rationing it took 4 h 40 min, and a text at 1,200 bit/s and 1% had not come after 10 hours. The end that still has airtime goes on asking, and the link's acknowledgements of that take most of what the other gets back. A friend that restarts when the mast's allowance is nearly spent waited 42 minutes so. The cure would be word on the link that an end is short.
+All figures are simulated. Mail that outruns the allowance takes three to five times its usual bytes: a letter of 20 kB at 9,600 bit/s and 1% took about 3 hours and 220 kB, against 53 kB with no limit. Before the rationing it took 4 h 40 min, and a text at 1,200 bit/s and 1% had not come after 10 hours. The end that still has airtime goes on asking, and the link's acknowledgements of that take most of what the other gets back. The cure would be word on the link that an end is short.
+
+At first every parcel waited for the whole reserve. Bare acknowledgements of the friend's repeats then kept back the reply that would end them, and a friend that restarted waited 42 minutes. With parcels riding on those acknowledgements it waits 5.
 
 Tried and dropped: keeping only the newest two answers of one shape in the queue. It gained nothing, and lost receipts cost resends.

@@ -7,7 +7,7 @@ import "time"
 // Each kind of packet leaves some in hand for those that matter more:
 //
 //   - Pings and answers of a link that is up may use the last of it. So a link outlasts a wait.
-//   - Other tries within a session leave half of the reserve, and parcels wait for all of it.
+//   - Other tries within a session leave half of the reserve, and parcels wait for all of it, unless they go with an answer.
 //   - A handshake waits until the session could be paid for too.
 //   - Dials that go unanswered keep their pace only while the allowance is nearly whole.
 const (
@@ -83,7 +83,9 @@ func (l *Link) frameWait(now time.Duration) time.Duration {
 		return 0
 	}
 	keep := t.reserve()
-	if now < l.set.shortUntil {
+	if l.AckDue(now) { // or bare answers to the friend's repeats would keep back the reply that ends them
+		keep /= 4
+	} else if now < l.set.shortUntil {
 		keep += t.sessionCost()
 	}
 	return l.set.airWait(l.address, keep+t.OnAir(t.MTU))
