@@ -15,7 +15,7 @@ import (
 )
 
 func TestNotesHoldUpNoCatchUp(t *testing.T) {
-	knownissue.Expect(t, "What the page has sent or freed slows a catch-up")
+	knownissue.Expect(t, "What was sent from the page slows a catch-up")
 	net := settled(t, 1, cable("home", "hub", 5*ms, 64))
 	for key := range mail.NoteKey(100) {
 		net.Do("home", func(n *node.Node, now time.Duration) {
