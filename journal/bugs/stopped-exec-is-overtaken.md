@@ -6,7 +6,7 @@
 
 **Cause.** The reader's claim ended with `inbox`, and its command did not.
 
-**Fix.** Each command inherits a lock on the node's folder, which `inbox` lifts when the command ends. The next `inbox` waits while it stands. Killing the command was rejected: after SIGKILL nobody is left to kill its children. Letting it inherit the claim itself was rejected too: a server that it starts on purpose would keep the claim for good.
+**Fix.** Each command inherits a lock on the node's certificate, at a place that gives its process id. The next `inbox` waits while the lock stands and that process lives. The first form had no id, and a tester (a model) showed that a background child then held up all mail (`exec_waits_for_ever_for_an_ended_command`). Killing the command was rejected: after SIGKILL nobody is left to kill its children. Letting it inherit the claim itself was rejected too: a server that it starts on purpose would keep the claim for good.
 
 Two mistakes nearby were found by reading. A named reader's claim was a lock of the process, which any later reading of the token file ended. And `inbox --reader FORWARD --ack` skipped all of a forward's mail if the settings had a mistake.
 
