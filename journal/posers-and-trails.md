@@ -61,6 +61,8 @@ The fault search is harsher: 300 seeds from 7100000 tried 12 calls, and pass as 
 
 ## Left
 
+The first of these has since been [mostly ended](bugs/ka16-a-liar-stopped-mail.md).
+
 - A poser that is on the quickest way, and passes beacons on, still drops that pair's mail. `TestMailGetsPastAPoserOnTheQuickestWay` is expected to fail. Mail does get past if a way round begins at the poser's own friend (26 of 26 runs), and not if it begins earlier, short of the sender (0 of 12). None of the 36 ordinary posers did so, but a hub or a bridge would, and so would two liars with a fast link of their own.
   The next step is for a repeated call to have relays hold back the beacon that comes by the trail's present link. That needs a trail for each pair, or one caller would turn everyone's.
 - Beacons do not cross a node of 891f273.

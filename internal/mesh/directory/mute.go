@@ -21,6 +21,8 @@ const (
 	mostDoublings = 4
 	muteMemory    = reconfirmEvery
 	mostMute      = 64
+	// So many are no accident.
+	manyMute = 3 * relay.MaxAnchors
 
 	// A way that is shorter than the longest cable has no link that takes seconds.
 	promptWithin = 32 * field.Neper
@@ -77,6 +79,12 @@ func (a *anchoring) passOverMutes(now time.Duration) {
 			m.until[c.id] = now + muteMemory
 		}
 	}
+}
+
+// Hidden reports whether no anchor confirms this node, and made-up landmarks or fields are the likely cause.
+func (d *Directory) Hidden() bool {
+	a := &d.anchoring
+	return !slices.ContainsFunc(a.chosen, func(c anchor) bool { return c.confirmed }) && (len(a.mutes.until) >= manyMute || d.relay.Fields.Swamped())
 }
 
 // pardon takes a yes from a landmark, and reports whether that had been passed over.

@@ -41,6 +41,16 @@ func (b *budgets) refund(r uint16, id wire.ID) {
 	b.bySlot[b.payer[r]][id&1]--
 }
 
+// Swamped reports whether some friend has used up its budget, or most of that for small fields, which no honest network comes near.
+func (t *Table) Swamped() bool {
+	for slot := range t.ports {
+		if !t.budgets.under(MaxFields/4*3, 0, slot) || t.ports[slot].refused[1] {
+			return true
+		}
+	}
+	return false
+}
+
 // askForRefused follows a sweep. No level is ever refreshed, so a field that was refused would be missing for good.
 // It waits until a quarter of the budget is free, so that a table that stays nearly full does not ask over and over.
 func (t *Table) askForRefused() {

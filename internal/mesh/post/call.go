@@ -58,7 +58,9 @@ func (s *Service) lookForPoser(now time.Duration) {
 	if now > ss.lookedAt+posedAfter/2 || !s.relay.Outshone() || !s.Directory.Unhurried(now) {
 		ss.onTopAt = now
 	}
-	ss.lookedAt = now
+	if ss.lookedAt = now; s.Directory.Hidden() {
+		s.relay.Show(now)
+	}
 }
 
 func (ss *suspects) tried(now time.Duration, id wire.ID) *suspect {
@@ -104,7 +106,7 @@ func (s *Service) stillSuspect(now time.Duration, name identity.Name, id wire.ID
 	if n == nil {
 		return false
 	}
-	outshone := s.relay.Outshone()
+	outshone := s.relay.Outshone() || s.Directory.Hidden()
 	if id == s.id || !s.Directory.SeemsUp(id) && (!outshone || s.Directory.Absent(id)) {
 		delete(s.suspects.names, id)
 		return false
@@ -112,4 +114,16 @@ func (s *Service) stillSuspect(now time.Duration, name identity.Name, id wire.ID
 	limit, _ := s.Way(now, name)
 	n.look(now, limit != (field.Limit{}) || !s.Directory.Unhurried(now) || !outshone && s.relay.Fields.Level(id) == field.None)
 	return true
+}
+
+// meetOnTrail takes a stranger's key from its beacon, or returns nil.
+func (s *Service) meetOnTrail(now time.Duration, id wire.ID) *peer {
+	certificate, ok := s.relay.Followed(now, id)
+	if !ok {
+		return nil
+	}
+	p := newPeer(certificate.Name)
+	p.certify(certificate)
+	s.peers.put(p)
+	return p
 }

@@ -106,7 +106,8 @@ func TestANoticeLimitsOnlyAWayThatVoltagesDoNotShow(t *testing.T) {
 	home, clinic := newDesk(1, "home"), newDesk(1, "clinic")
 	home.Found(0, directory.Finding{Address: relay.Address{ID: clinic.id, Anchors: relay.Anchors{anchor}}, Record: directory.Record{Certificate: clinic.self.Certificate}})
 	home.relay.Fields.Hold(0, anchor, 1)
-	home.hearNotice(0, append(wire.AppendMillis(wire.AppendID(nil, clinic.id), time.Second), thin))
+	home.quotes.add(&relay.Packet{To: relay.Address{ID: clinic.id}, Payload: []byte("a seal")})
+	home.hearNotice(0, append(append(wire.AppendMillis(wire.AppendID(nil, clinic.id), time.Second), thin), "seal"...))
 	if limit, _ := home.Way(0, "clinic"); limit.Thin != thin {
 		t.Errorf("beyond its anchor the limit is %+v", limit)
 	}

@@ -15,7 +15,7 @@ const (
 // A beacon is a node's signed word that it is there. See [trails].
 type beacon struct {
 	serial    uint64
-	calls     wire.ID // the node that should answer with its own, or else the origin itself
+	calls     wire.ID // the node that should answer with its own, or everybody, or else the origin itself
 	origin    identity.Certificate
 	signature identity.Signature
 }

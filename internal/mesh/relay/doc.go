@@ -15,6 +15,7 @@
 // node has no room for, and limit.go tells senders what to refuse.
 //
 // Voltages, tethers, traces and notices of a delay are not signed. So a member that lies can fill the table of fields,
-// make fields wider, spend other senders' allowances of urgent mail, have offers refused, and put off a resend by 20 s
-// at a time. None of that can give a wrong answer, since only the two ends can seal a datagram.
+// make fields wider, spend the urgent allowance of senders whose way it joins, have offers refused for a name
+// that it relays for or poses as, and put off a resend by 20 s at a time.
+// None of that can give a wrong answer, since only the two ends can seal a datagram.
 package relay

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
@@ -273,13 +272,25 @@ func TestMailGetsPastAMemberThatDrawsItBesideTheFirstRelay(t *testing.T) {
 }
 
 func TestManyMadeUpLandmarksStopNoMail(t *testing.T) {
-	knownissue.Expect(t, liarIssue)
 	expectLetter(t, makesUpLandmarks(200).told(t, 1), "home", "clinic", 2*time.Minute)
 }
 
 func TestTwoFriendsCannotFillTheTableOfFields(t *testing.T) {
-	knownissue.Expect(t, liarIssue)
 	expectLetter(t, fillsTable.told(t, 1), "home", "clinic", 2*time.Minute)
+}
+
+func TestAHiddenNodeAnswersAndWritesFirst(t *testing.T) {
+	long.Test(t)
+	for name, l := range map[string]lie{"fills": fillsTable, "some": makesUpLandmarks(200), "most": makesUpLandmarks(field.MaxLandmarks / 2)} {
+		for seed, ends := range [][2]identity.Name{{"home", "clinic"}, {"clinic", "home"}, {"clinic", "d"}} {
+			t.Run(fmt.Sprint(name, ends), func(t *testing.T) {
+				net := l.told(t, uint64(seed+2))
+				expectReceipt(t, net, ends[0], ends[1], 4*time.Minute)
+				net.Run(relay.TrailLife)
+				expectReceipt(t, net, ends[0], ends[1], 4*time.Minute)
+			})
+		}
+	}
 }
 
 func TestMailGetsPastARelayThatPassesOnNothing(t *testing.T) {
@@ -315,7 +326,6 @@ func TestMailGetsPastARelayThatPassesOnNothing(t *testing.T) {
 
 // The liar says that the way can carry nothing.
 func TestAForgedNoticeHasNoOfferRefused(t *testing.T) {
-	knownissue.Expect(t, liarIssue)
 	net := coast(t, 5*time.Millisecond, "n1 liar")
 	net.Settle(sim.SettleLimit)
 	expectLetter(t, net, "n0", "n30", 30*time.Second)

@@ -3,7 +3,9 @@ package relay_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -175,9 +177,64 @@ func TestNobodyCallsForANameThatIsOffOrMistypedOrCannotWrite(t *testing.T) {
 
 // It passes the beacons on, so the trail leads through it. The way round it begins at no friend of its own.
 func TestMailGetsPastAPoserOnTheQuickestWay(t *testing.T) {
-	knownissue.Expect(t, liarIssue)
 	net := town(t, 1, "b p q r s x f")
 	pose(net, "d", "clinic", field.Top, false)
 	net.Run(20 * time.Second)
 	expectReceipt(t, net, "home", "clinic", 4*time.Minute)
+}
+
+func TestMailGetsPastAPoserOfEitherEndOnEitherWay(t *testing.T) {
+	long.Test(t)
+	for _, liar := range []identity.Name{"c", "d", "e", "q", "x"} {
+		for seed, victims := range [][]identity.Name{{"clinic"}, {"home"}, {"clinic", "home"}} {
+			t.Run(fmt.Sprint(liar, victims), func(t *testing.T) {
+				if liar == "c" && len(victims) == 2 { // no honest relay lies between it and the fork
+					knownissue.Expect(t, liarIssue)
+				}
+				net := town(t, uint64(seed), "b p q r s x f")
+				for _, victim := range victims {
+					pose(net, liar, victim, field.Top, false)
+				}
+				net.Run(20 * time.Second)
+				expectReceipt(t, net, "home", "clinic", 4*time.Minute)
+				expectReceipt(t, net, "home", "clinic", 10*time.Second)
+			})
+		}
+	}
+}
+
+func TestMailGetsPastAMemberThatDrawsAllLookUps(t *testing.T) {
+	for _, beside := range []string{"n0", "n3", "n7", "n11"} {
+		t.Run(beside, func(t *testing.T) { drawLookUps(t, beside) })
+	}
+}
+
+func drawLookUps(t *testing.T, beside string) {
+	net := coast(t, 5*time.Millisecond, beside+" home liar")
+	net.Settle(sim.SettleLimit)
+	tamper(net, "liar", func(r *relay.Relay, now time.Duration) {
+		landmarks := slices.Sorted(maps.Keys(maps.Collect(r.Fields.Landmarks())))
+		r.SwallowFor(landmarks...)
+		for _, id := range landmarks {
+			r.Fields.Hold(now, id, field.Top)
+		}
+	})
+	net.Run(20 * time.Second)
+	expectReceipt(t, net, "home", "n30", 4*time.Minute)
+}
+
+// The name then looks like one that is off, for which nobody calls.
+func TestMailGetsPastLandmarksThatAllDenyAName(t *testing.T) {
+	knownissue.Expect(t, liarIssue)
+	const verbLookUp = 9
+	net := coast(t, 5*time.Millisecond)
+	net.Settle(sim.SettleLimit)
+	for _, name := range net.Names() {
+		tamper(net, name, func(r *relay.Relay, _ time.Duration) {
+			if r.Landmark != 0 {
+				r.Sift(func(_ time.Duration, p *relay.Packet) bool { return p.Payload[0] != verbLookUp })
+			}
+		})
+	}
+	expectReceipt(t, net, "n0", "n39", 4*time.Minute)
 }

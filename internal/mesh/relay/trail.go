@@ -25,6 +25,16 @@ const (
 	linkShare = 50 // they take at most one part in this many of its time
 	// A shortage of processor time silences names, and the calls for them must not add to it.
 	linkGapPerLag = 500
+
+	// A relay that has carried a pair's packets on a trail within usedFor passes on their call, and an answer within
+	// answeredIn, only after heldFor.
+	usedFor    = 2 * time.Minute
+	answeredIn = 15 * time.Second
+	heldFor    = 500 * time.Millisecond
+
+	// A hidden node's beacon calls for everybody, and gets no answer.
+	everybody wire.ID = 0
+	showGap           = 2 * time.Minute
 )
 
 // Voltages are not signed, so any member can hold another's field and drop what comes. Trails are the way past that.
@@ -33,20 +43,35 @@ const (
 // which a node's newest beacon came first, and those links are its trail. Nobody can pass a beacon on before it has
 // come, so a liar is on a trail only if it really is on the quickest way. The two ends then send each other's packets
 // along the trails. All other packets follow the fields as ever.
+//
+// A call between two that use a trail says that it has failed. So its relays hold their beacons back, and another way wins
+// if there is one. A third node's call is not held, or a liar could move a trail that works.
+//
+// A liar can also keep a node from its anchors. One that finds itself hidden so floods a beacon that all senders follow.
 type trails struct {
 	to     map[wire.ID]*trail
 	serial uint64  // of this node's last beacon
 	called wire.ID // by its last call, or else its own
 
 	calls, answers Bucket
+	showAt         time.Duration
+	held           []heldBeacon // oldest first
+}
+
+type heldBeacon struct {
+	beacon
+	by    wire.ID
+	until time.Duration
 }
 
 type trail struct {
 	beacon
-	by       wire.ID // the friend
-	expires  time.Duration
-	followed bool // by this node's own packets
-	ration   Bucket
+	by                     wire.ID // the friend
+	expires                time.Duration
+	usedWith               wire.ID // the other end of the last packet that was relayed on it
+	usedUntil, failedUntil time.Duration
+	followed               bool // by this node's own packets
+	ration                 Bucket
 }
 
 // beaconRations are a port's part in that.
@@ -75,6 +100,54 @@ func (ts *trails) open(now time.Duration, id wire.ID) *trail {
 		ts.to[id] = &trail{expires: now + TrailLife}
 	}
 	return ts.to[id]
+}
+
+// use notes a packet that is relayed on a trail. It counts for both ends, so that their trails leave a way together.
+func (ts *trails) use(now time.Duration, p *Packet) {
+	for _, pair := range [...][2]wire.ID{{p.From, p.To.ID}, {p.To.ID, p.From}} {
+		if t := ts.to[pair[0]]; t != nil {
+			t.usedWith, t.usedUntil = pair[1], now+usedFor
+		}
+	}
+}
+
+// hearCall marks the trails of a pair that this node has relayed for.
+func (ts *trails) hearCall(now time.Duration, from, to wire.ID) {
+	caller, called := ts.to[from], ts.to[to]
+	used := func(t *trail, with wire.ID) bool { return t != nil && t.usedWith == with && now < t.usedUntil }
+	if used(caller, to) || used(called, from) {
+		if caller.failedUntil = now + answeredIn; called != nil {
+			called.failedUntil = caller.failedUntil
+		}
+	}
+}
+
+func (ts *trails) due() time.Duration {
+	if len(ts.held) == 0 {
+		return wire.Never
+	}
+	return ts.held[0].until
+}
+
+func (r *Relay) passHeldBeacons(now time.Duration) {
+	for ts := &r.trails; ts.due() <= now; ts.held = ts.held[1:] {
+		r.flood(now, &ts.held[0].beacon, r.Links.Find(ts.held[0].by))
+	}
+}
+
+// Show is for a node that is hidden, for as long as it is.
+func (r *Relay) Show(now time.Duration) {
+	if now >= r.trails.showAt && r.sendBeacon(now, new(Bucket), everybody) {
+		r.trails.showAt = now + showGap
+	}
+}
+
+// Followed returns the certificate of a node whose trail this one follows.
+func (r *Relay) Followed(now time.Duration, id wire.ID) (identity.Certificate, bool) {
+	if t := r.trails.find(now, id); t != nil && r.follows(id) && !r.self.Notices.Overrule(t.origin) {
+		return t.origin, true
+	}
+	return identity.Certificate{}, false
 }
 
 // Outshone reports whether a friend is above this node in its own field. With no poser, that lasts only while the field falls.
@@ -165,8 +238,12 @@ func (r *Relay) layTrail(now time.Duration, from *link.Link, id wire.ID, b *beac
 		return
 	}
 	t.beacon, t.by, t.expires = *b, from.ID, now+TrailLife
-	if r.flood(now, b, from); b.calls == r.id {
-		t.followed = true
+	if r.trails.hearCall(now, id, b.calls); now < t.failedUntil {
+		r.trails.held = append(r.trails.held, heldBeacon{*b, from.ID, now + heldFor})
+	} else {
+		r.flood(now, b, from)
+	}
+	if t.followed = t.followed || b.calls == r.id || b.calls == everybody; b.calls == r.id {
 		r.sendBeacon(now, &r.trails.answers, r.id)
 	}
 }

@@ -4,17 +4,19 @@ import (
 	"maps"
 	"time"
 
+	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/wire"
 )
 
 // An urgent body has a lane of its own, and passes stops and the first gate. Each relay allows a sender only so many,
-// and treats the rest as ordinary from there on.
+// and treats the rest as ordinary from there on. It cannot check a sender's name, so it counts each link's apart.
 const (
 	// UrgentBurst bodies may come at once, and then one in each UrgentGap.
 	UrgentBurst = 256
 	UrgentGap   = 250 * time.Millisecond
 
 	mostUrgentSenders = 4096 // whose allowances are not whole
+	sureUrgentSenders = 64   // of one link, beyond that
 )
 
 // A Bucket is a token bucket, kept as the time at which it will be whole again.
@@ -31,23 +33,38 @@ func (a *Bucket) Take(now time.Duration, n, burst int, gap time.Duration) (wait 
 	return 0
 }
 
+type urgentSender struct {
+	id     wire.ID
+	cameBy int
+}
+
 type allowances struct {
-	bySender map[wire.ID]Bucket
+	bySender map[urgentSender]Bucket
+	byLink   [link.MaxLinks + 1]uint16
 	sweptAt  time.Duration
 }
 
 // allow reports whether one more body of that sender may be urgent.
-func (a *allowances) allow(now time.Duration, sender wire.ID) bool {
+func (a *allowances) allow(now time.Duration, sender urgentSender) bool {
 	if now-a.sweptAt > time.Second {
-		maps.DeleteFunc(a.bySender, func(_ wire.ID, left Bucket) bool { return time.Duration(left) <= now })
+		maps.DeleteFunc(a.bySender, func(s urgentSender, left Bucket) bool {
+			if time.Duration(left) > now {
+				return false
+			}
+			a.byLink[s.cameBy]--
+			return true
+		})
 		a.sweptAt = now
 	}
 	left, known := a.bySender[sender]
-	if !known && len(a.bySender) >= mostUrgentSenders || left.Take(now, 1, UrgentBurst, UrgentGap) > 0 {
+	if !known && len(a.bySender) >= mostUrgentSenders && a.byLink[sender.cameBy] >= sureUrgentSenders || left.Take(now, 1, UrgentBurst, UrgentGap) > 0 {
 		return false
 	}
 	if a.bySender == nil {
-		a.bySender = map[wire.ID]Bucket{}
+		a.bySender = map[urgentSender]Bucket{}
+	}
+	if !known {
+		a.byLink[sender.cameBy]++
 	}
 	a.bySender[sender] = left
 	return true

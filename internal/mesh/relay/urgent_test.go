@@ -63,15 +63,21 @@ func TestRelayAllowsEachSenderOnlySoManyUrgentBodies(t *testing.T) {
 }
 
 // A relay cannot check a body's sender, so the first bodies here stand for forged ones.
-func TestNobodyCanSpendAnothersUrgentAllowance(t *testing.T) {
+func TestNobodyCanSpendAnothersUrgentAllowance(t *testing.T) { forgeUrgentBodies(t, 1) }
+
+func TestNobodyCanSpendAnothersUrgentAllowanceOnItsOwnLink(t *testing.T) {
 	knownissue.Expect(t, "A member who lies can stop other people's mail")
+	forgeUrgentBodies(t, 2)
+}
+
+func forgeUrgentBodies(t *testing.T, cameBy int) {
 	r, _ := testRelay()
 	for range UrgentBurst {
-		r.admit(0, &Packet{From: 4, To: Address{ID: 2}, Hops: 1, Urgent: true, cameBy: 1})
+		r.admit(0, &Packet{From: 4, To: Address{ID: 2}, Hops: 1, Urgent: true, cameBy: cameBy})
 	}
 	genuine := &Packet{From: 4, To: Address{ID: 6}, Hops: 1, Urgent: true, cameBy: 2}
 	if r.admit(0, genuine); !genuine.Urgent {
-		t.Fatal("bodies that another friend sent in a sender's name have made its own ordinary")
+		t.Fatal("bodies that were forged in a sender's name have made its own ordinary")
 	}
 }
 
