@@ -391,3 +391,21 @@ func TestJoiningInABrowser(t *testing.T) {
 	befriend(harbor, school)
 	browse(t, "joining.test.js", map[string]*member{"harbor": harbor, "school": school}, authority, prepare(t, "home").place, prepare(t, "cabin").place)
 }
+
+func TestInvitationsCrossToAndFrom9ca07a8(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	members := buildRelease(t, "9ca07a8").town(5, [2]int{0, 1}, [2]int{0, 2}, [2]int{0, 3}, [2]int{0, 4})
+	upgraded, early := members[1], members[4]
+	early.do("friend", "invite", upgraded.name)
+	upgraded.awaitInvitation(early.name, client.InvitationReceived)
+	upgraded.kill()
+	upgraded.start()
+	upgraded.do("friend", "invite", members[2].name)
+	members[3].do("friend", "invite", upgraded.name)
+	for _, pair := range [][2]*member{{early, upgraded}, {upgraded, members[2]}, {members[3], upgraded}} {
+		pair[1].awaitInvitation(pair[0].name, client.InvitationReceived)
+		pair[1].do("friend", "accept", pair[0].name)
+		pair[0].awaitLink(pair[1])
+	}
+}

@@ -52,6 +52,9 @@ func TestASetupCodeThatCrossedInTheClearGetsNoBackup(t *testing.T) {
 	plain.page = strings.Replace(n.page, "https:", "http:", 1)
 	plain.gets(http.StatusForbidden, "POST", "setup/join", certificate)
 	n.gets(http.StatusForbidden, "POST", "setup/join", certificate)
+	n.kill()
+	n.switchOn()
+	n.gets(http.StatusForbidden, "POST", "setup/join", certificate)
 }
 
 func TestASetupPageThatIsServedFollowsANewAddress(t *testing.T) {

@@ -48,7 +48,9 @@ func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, erro
 			w.Header().Set("Connection", "close")
 			refuse(w, refusal(http.StatusUnauthorized, "unauthorized", "this is not the node's setup code"))
 		case beginCall(r, owner):
-			u.overheard.CompareAndSwap(false, inTheClear(r))
+			if inTheClear(r) && !u.overheard.Swap(true) {
+				u.NoteOverheard(dir) // where that fails, this run still knows
+			}
 			calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{Grant: owner})))
 		}
 	}), log.New(withoutHandshakes{errorLog}, "", 0))
@@ -111,7 +113,7 @@ func (u setup) join(r *http.Request) (any, error) {
 	var backup string
 	m, given, err := u.certificate(r)
 	if err == nil && given.Passphrase != "" {
-		if u.overheard.Load() {
+		if u.overheard.Load() || u.Overheard(u.dir) {
 			return nil, refusal(http.StatusForbidden, "forbidden", `the link was used without https, so others may have it: join with no passphrase, and then run "voltmesh backup"`)
 		}
 		backup, err = u.Backup(u.dir, m, norm.NFC.String(strings.TrimSpace(given.Passphrase)))

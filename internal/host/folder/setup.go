@@ -83,6 +83,20 @@ func ReadSetup(dir string) (s Setup, _ error) {
 	return s, err
 }
 
+// overheardFile has a code that has come without TLS.
+const overheardFile = "setup.overheard"
+
+// NoteOverheard has later runs know that others may have the code.
+func (setup Setup) NoteOverheard(dir string) error {
+	return Save(filepath.Join(dir, overheardFile), setup.Code)
+}
+
+// Overheard is also true if the folder cannot tell.
+func (setup Setup) Overheard(dir string) bool {
+	code, err := ReadText(filepath.Join(dir, overheardFile))
+	return code == setup.Code || err != nil && !errors.Is(err, fs.ErrNotExist)
+}
+
 // HoldSetup is for the node that serves the page. A restore does not return until it has let go.
 func HoldSetup(dir string) (io.Closer, error) {
 	return lock(filepath.Join(dir, SetupFile), unix.LOCK_EX)
