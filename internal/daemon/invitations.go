@@ -2,12 +2,8 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -63,21 +59,14 @@ type lodge struct{ desk }
 
 func (d lodge) Running() time.Duration { return d.clock.Now() }
 func (d lodge) Wall() time.Time        { return time.Now().Round(0) }
-func (d lodge) path() string           { return filepath.Join(d.options.Dir, folder.InvitationsFile) }
 
-func (d lodge) Load() ([]byte, error) {
-	data, err := os.ReadFile(d.path())
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return data, err
-}
+func (d lodge) Load() ([]byte, error) { return folder.ReadInvitations(d.options.Dir) }
 
 func (d lodge) Save(data []byte) error {
 	if d.halted.Load() { // the next boot may have read the file
 		return context.Canceled
 	}
-	return folder.Save(d.path(), string(data))
+	return folder.SaveInvitations(d.options.Dir, data)
 }
 
 func (d lodge) Letters() ([]mail.Message, string, error) {

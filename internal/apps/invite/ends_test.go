@@ -198,3 +198,15 @@ func TestTheBookOf9ca07a8KeepsItsInvitations(t *testing.T) {
 	run(time.Hour, b)
 	b.expect(t, client.InvitationExpired, 0)
 }
+
+func TestAYesWhoseSaveFailedIsTakenOutOfTheFile(t *testing.T) {
+	a := newHome("a")
+	a.fuse = 1 // the file is written, and then the disk fails
+	if _, err := a.Invite("b", somewhere, Life); err == nil {
+		t.Fatal("the save worked")
+	}
+	a.fuse = -1
+	a.Tend()
+	a.restart()
+	a.expect(t, "", 0)
+}

@@ -106,7 +106,9 @@ func (p *Porter) All() ([]client.Invitation, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.save(b) // so that an end which is shown outlasts a restart. Tend tries again.
+	if !p.unsure {
+		p.save(b) // so that an end which is shown outlasts a restart. Tend tries again.
+	}
 	present, all := p.Node.Friends(), []client.Invitation{}
 	for _, t := range b.Talks {
 		if _, still := present[t.Name]; t.Stage != crowded && (still || t.Stage != friends) {

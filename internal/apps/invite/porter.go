@@ -1,6 +1,7 @@
 package invite
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ type Node interface {
 	// Running never steps, and Wall is the time of day.
 	Running() time.Duration
 	Wall() time.Time
-	// Load returns what Save was last given, or nothing. Save replaces it whole, and durably.
+	// Load returns what Save was last given, or nothing. Save replaces it whole, and durably, and may do so though it fails.
 	Load() ([]byte, error)
 	Save([]byte) error
 	// Letters returns the oldest in the porter's tray, and a cursor for Free.
@@ -50,6 +51,7 @@ type Porter struct {
 	mu      sync.Mutex
 	saved   *book                   // nil until it is read
 	origin  time.Time               // of Running, on the book's clock
+	unsure  bool                    // the file may hold a change that was refused
 	trouble map[identity.Name]error // why a card was not added
 }
 
@@ -91,11 +93,14 @@ func (p *Porter) load() error {
 
 // save needs the mutex.
 func (p *Porter) save(b book) error {
-	if slices.Equal(b.Talks, p.saved.Talks) && !b.outdates(p.saved.reading) {
+	if !p.unsure && slices.Equal(b.Talks, p.saved.Talks) && !b.outdates(p.saved.reading) {
 		return nil
 	}
 	data, _ := json.Marshal(b)
-	if err := p.Node.Save(data); err != nil {
+	err := p.Node.Save(data)
+	if p.unsure = err != nil; errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: %v", mail.ErrInDoubt, err)
+	} else if err != nil {
 		return fmt.Errorf("%w: %v", mail.ErrDiskFull, err)
 	}
 	p.saved = &b
@@ -124,7 +129,7 @@ func (p *Porter) edit(change func(b *book, now time.Time) error) ([]talk, error)
 func (p *Porter) Idle() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.saved != nil && len(p.saved.Talks) == 0
+	return p.saved != nil && !p.unsure && len(p.saved.Talks) == 0
 }
 
 // Tend reads letters, adds friends, and sends what is owed. It is due at a start, when the tray grows or the friends change,

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -17,6 +18,23 @@ const (
 	// The friend list cannot show that to a node that was stopped, or did not look in time.
 	removalsFile = "invitations.removed"
 )
+
+// invitationsIn has room to end invitations on a full disk.
+func invitationsIn(dir string) Small { return Small{filepath.Join(dir, InvitationsFile), 16 << 10} }
+
+// ReadInvitations returns nothing if there is no such file.
+func ReadInvitations(dir string) (data []byte, _ error) {
+	err := briefly(func(ctx context.Context) (err error) {
+		data, err = invitationsIn(dir).Read(ctx)
+		return err
+	})
+	return data, err
+}
+
+// SaveInvitations does not wait long for a disk that hangs, which may carry it out later.
+func SaveInvitations(dir string, data []byte) error {
+	return briefly(func(ctx context.Context) error { return invitationsIn(dir).Save(ctx, data) })
+}
 
 // Removals says how often each name has been removed, since the node has had invitations.
 func Removals(dir string) (map[identity.Name]int, error) {
