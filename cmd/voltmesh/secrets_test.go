@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -84,5 +86,35 @@ func TestOneTokenCannotTakeAllOfTheWiFi(t *testing.T) {
 	}
 	if code := codeOf(address, bo); code != http.StatusOK {
 		t.Errorf("the other person gets %d", code)
+	}
+}
+
+func TestARestoreIntoItsOwnFolderRevivesNoForward(t *testing.T) {
+	t.Parallel()
+	for _, running := range []bool{false, true} {
+		m, backup := line(t, 2)[0], filepath.Join(t.TempDir(), "backup")
+		table, _ := webhookTable(t, "old")
+		m.edit(folder.SettingsFile, "[[friend]]", table+"[[friend]]")
+		check(t, m.api.Reload(t.Context()))
+		check(t, os.WriteFile(backup+".words", []byte("five random words are good"), 0o600))
+		m.do("backup", backup, "--passphrase-file", backup+".words")
+		m.edit(folder.SettingsFile, table, "")
+		if check(t, m.api.Reload(t.Context())); !running {
+			eventually(t, "the register", func() bool {
+				text, _ := os.ReadFile(folder.Register(m.dir).Path)
+				return strings.Contains(string(text), " 1 -")
+			})
+			m.kill()
+		}
+		check(t, os.Remove(filepath.Join(m.dir, folder.SettingsFile)))
+		if m.do("restore", backup, "--passphrase-file", backup+".words"); running {
+			check(t, m.api.Reload(t.Context()))
+		} else {
+			m.start()
+		}
+		eventually(t, "the forward to be refused", func() bool {
+			status, notes, _ := m.try("", "status")
+			return strings.Contains(status+notes, "sends nothing")
+		})
 	}
 }

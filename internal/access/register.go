@@ -24,7 +24,13 @@ func (p Pass) noteKey() mail.NoteKey { return mail.RevokedNotes | mail.NoteKey(u
 // ByHand is the place of the passes that an owner writes herself, and so can give again. A random token never returns.
 const ByHand = "by-hand"
 
+// These are the places of those that a restore has written, which gives none again. An early backup is older than the register.
+const Restored, RestoredEarly = "restored", "restored-early"
+
 const nowhere, unseen = "-", "?"
+
+// unlisted stands for the passes that left the folder before it had a register. Once it is revoked, the log lists those in force too.
+const unlisted Pass = 0
 
 // A Register remembers which passes have left the folder, so that no old copy of the folder brings one back. It is kept
 // in the folder, which shows what was changed while the node was off, and in the node's log, which has copies at friends.
@@ -35,6 +41,8 @@ type Register struct {
 	entries map[Pass]entry
 	present map[Pass]string // nil until the folder is seen
 	unread  func(place string) bool
+
+	loaded, learnt bool
 }
 
 type entry struct {
@@ -52,6 +60,7 @@ func (r *Register) See(present map[Pass]string, unread func(place string) bool) 
 // Load takes what Text once returned. It skips the lines that are damaged.
 func (r *Register) Load(text string) {
 	r.change(func() {
+		r.loaded = true
 		for line := range strings.Lines(text) {
 			var pass Pass
 			var e entry
@@ -62,9 +71,25 @@ func (r *Register) Load(text string) {
 	})
 }
 
+// BeginLate is for a node that has run with no register.
+func (r *Register) BeginLate() { r.change(func() { r.entries[unlisted] = entry{1, nowhere} }) }
+
+// WithRestored returns a register's text with passes that a restore is about to write, at one of its two places.
+func WithRestored(text string, passes []Pass, place string) string {
+	var r Register
+	r.Load(text)
+	for _, pass := range passes {
+		if e := r.entries[pass]; e.place != ByHand {
+			r.entries[pass] = entry{e.turns, place}
+		}
+	}
+	return r.Text()
+}
+
 // Learn takes all that the log has of Missing's notes.
 func (r *Register) Learn(notes []mail.Note) {
 	r.change(func() {
+		r.learnt = true
 		for pass, turns := range turnsIn(notes) {
 			e := r.entries[pass]
 			r.entries[pass] = entry{max(e.turns, turns), cmp.Or(e.place, unseen)}
@@ -92,10 +117,18 @@ func (r *Register) change(f func()) {
 	if f(); r.present == nil {
 		return
 	}
+	listsAll := r.loaded && r.learnt && r.entries[unlisted].revoked()
 	for pass, place := range r.present {
 		e := r.entries[pass]
-		if e.revoked() && e.place == nowhere && place == ByHand {
+		switch {
+		case e.revoked() && e.place == nowhere && place == ByHand:
 			e.turns++
+		case e.place == RestoredEarly && !r.learnt:
+			place = e.place
+		case e.turns == 0 && listsAll && e.place == RestoredEarly:
+			e.turns = 1
+		case e.turns == 0 && listsAll && place == ByHand:
+			e.turns = 2
 		}
 		r.entries[pass] = entry{e.turns, place}
 	}

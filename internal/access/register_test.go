@@ -52,6 +52,25 @@ func TestOnlyTheOwnerBringsBackWhatSheRevoked(t *testing.T) {
 	expect("unreadable", first, false, true)
 }
 
+func TestARestoreBringsBackNothingThatHasLeft(t *testing.T) {
+	const gone, kept, newer = 1, 2, 3
+	backup := map[Pass]string{gone: ByHand, kept: ByHand}
+	expect := func(when, file, place string, log []mail.Note, void bool) {
+		t.Helper()
+		if r := started(t, backup, WithRestored(file, []Pass{gone, kept}, place), log); r.Revoked(gone) != void || r.Revoked(kept) {
+			t.Errorf("%s:\n%s", when, r.Text())
+		}
+	}
+	revoked := started(t, map[Pass]string{kept: ByHand}, started(t, backup, "", nil).Text(), nil)
+	expect("in the same folder", revoked.Text(), Restored, revoked.Missing(nil), true)
+
+	upgraded := started(t, map[Pass]string{kept: ByHand, newer: ByHand}, "", nil)
+	upgraded.BeginLate()
+	expect("from before the upgrade", "", RestoredEarly, upgraded.Missing(nil), true)
+	expect("with one that the node had yet to see", "", Restored, upgraded.Missing(nil), false)
+	expect("as the upgrade", "", RestoredEarly, nil, false)
+}
+
 func FuzzRegister(f *testing.F) {
 	f.Add("0000000000000001 2 by-hand\n", []byte("twelve bytes"))
 	f.Fuzz(func(t *testing.T, text string, note []byte) {

@@ -66,6 +66,10 @@ func (d *daemon) Reload() error {
 		return api.ErrStopping
 	}
 	var settings folder.Node
+	place := access.ByHand
+	if folder.SettingsLost(d.options.Dir) {
+		place = access.Restored
+	}
 	err := folder.KeepFriends(d.options.Dir, had)
 	if err == nil {
 		settings, err = folder.Load(d.options.Dir)
@@ -73,7 +77,7 @@ func (d *daemon) Reload() error {
 	if d.noteRead("settings", err); err != nil {
 		return err
 	}
-	return d.take(settings)
+	return d.take(settings, place)
 }
 
 func (d *daemon) reloadInData() {
@@ -83,11 +87,11 @@ func (d *daemon) reloadInData() {
 	d.logRevocations(ctx) // keepRevocations goes on trying
 }
 
-func (d *daemon) take(settings folder.Node) (err error) {
+func (d *daemon) take(settings folder.Node, place string) (err error) {
 	notices := settings.NoticesOnCards()
 	if !d.event(func(now time.Duration) {
 		d.latest.Store(&settings)
-		d.seePasses()
+		d.seePasses(place)
 		if d.announce(now, notices); d.node != nil {
 			d.node.SetCouriers(settings.Couriers)
 		}

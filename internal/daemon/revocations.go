@@ -53,17 +53,17 @@ func (d *daemon) readTokens() {
 	d.noteRead("tokens", files.Failure)
 	d.locked(func() { // a boot that has halted may have read them before its successor did
 		d.passes.tokens.Store(&files)
-		d.seePasses()
+		d.seePasses(access.ByHand)
 	})
 }
 
 // seePasses follows a change of the tokens or the settings. It needs the mutex.
-func (d *daemon) seePasses() {
+func (d *daemon) seePasses(ofForwards string) {
 	files := d.passes.tokens.Load()
 	present := files.Places()
 	present[d.latest.ownersPass] = access.ByHand
 	for _, f := range d.latest.Load().Forwards {
-		present[f.Pass()] = access.ByHand
+		present[f.Pass()] = ofForwards
 	}
 	d.passes.register.See(present, files.Unread)
 	d.enforce()

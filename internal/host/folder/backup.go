@@ -38,6 +38,8 @@ type Backup struct {
 	Version int               `json:"voltmesh_backup"`
 	Files   map[string]string `json:"files"`
 	Notices string            `json:"notices,omitempty"`
+	// Registered says that the node kept a register by then, so it knows of all that was revoked since.
+	Registered bool `json:"registered,omitempty"`
 
 	Name    identity.Name `json:"-"`
 	Friends int           `json:"-"`
@@ -55,7 +57,7 @@ func NewBackup(dir string) (Backup, error) {
 		if err != nil {
 			return err
 		}
-		b.Name, b.Friends = s.name, len(s.friends)
+		b.Name, b.Friends, b.Registered = s.name, len(s.friends), hasRegister(dir)
 		for _, name := range backupFiles {
 			text, err := ReadText(filepath.Join(dir, name))
 			if err == nil {
@@ -209,7 +211,7 @@ func parseBackup(plain []byte) (b Backup, err error) {
 	return b, err
 }
 
-// Restore makes a node's folder of the backup. It replaces no file, and only adds to the notices.
+// Restore makes a node's folder of the backup. It replaces no file, and only adds to the notices and the register.
 func (b Backup) Restore(dir string) error {
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -261,6 +263,9 @@ func (b Backup) Restore(dir string) error {
 			err = SyncDir(dir)
 		}
 		if err != nil {
+			return err
+		}
+		if err := b.notePasses(dir, lacking); err != nil {
 			return err
 		}
 		if err := restoreNotices(dir, b.Notices); err != nil {

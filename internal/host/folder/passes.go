@@ -95,7 +95,30 @@ func ReplaceToken(dir, old string) (string, error) {
 }
 
 // RunByEarlierRelease reports whether a node runs that has yet to be restarted after an upgrade.
-func RunByEarlierRelease(dir string) bool {
+func RunByEarlierRelease(dir string) bool { return !hasRegister(dir) && Running(dir) }
+
+func hasRegister(dir string) bool {
 	_, err := os.Lstat(Register(dir).Path)
-	return errors.Is(err, fs.ErrNotExist) && Running(dir)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// notePasses tells the register of those in the files that a restore writes. It needs the lock of an edit.
+func (b Backup) notePasses(dir string, files []string) error {
+	var passes []access.Pass
+	if token, err := parseSecret(b.Files[TokenFile]); err == nil && slices.Contains(files, TokenFile) {
+		passes = append(passes, access.DigestOf(token).Pass())
+	}
+	if s, err := parseSettings(SettingsFile, b.Files[SettingsFile]); err == nil && slices.Contains(files, SettingsFile) {
+		for _, f := range s.forwards {
+			passes = append(passes, f.Pass())
+		}
+	}
+	if passes == nil || !hasRegister(dir) && running(dir) { // the file would hide that an earlier release runs
+		return nil
+	}
+	place := access.RestoredEarly
+	if b.Registered {
+		place = access.Restored
+	}
+	return Register(dir).edit(func(old []byte) ([]byte, error) { return []byte(access.WithRestored(string(old), passes, place)), nil })
 }

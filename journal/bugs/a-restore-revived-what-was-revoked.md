@@ -1,0 +1,8 @@
+# A restore revived a deleted forward and a replaced token
+
+- **Found by** a tester: restore_in_place_revives_a_deleted_forward, restore_revives_what_was_revoked_before_the_upgrade.
+- **How it showed.** A deleted webhook got 5 of 5 letters and freed them, and an old `api.token` worked.
+- **Cause.** In a folder that still had its register, what a restore wrote looked like the owner's own hand. And the log knew only of what this program had seen leave.
+- **Fix.** A restore marks what it writes in the register. A node that has run with no register also logs what is in force. What a backup from before then has, and such a log lacks, is void.
+- **Test.** `TestARestoreBringsBackNothingThatHasLeft`, `TestARestoreIntoItsOwnFolderRevivesNoForward`.
+- **Cost.** A few small notes at the upgrade. A copy of the whole folder from before it still brings back what was revoked before it: to void that would also void each edit in a folder where the node cannot save its register.
