@@ -1,162 +1,36 @@
 package faults
 
-// open has the scripts that show each entry of docs/known-issues.md.
+// open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
-	"An image from before a node's first run is not noticed": {
-		"image_from_before_the_first_run_is_not_noticed",
-	},
-	"Keys and outcomes are forgotten with no sign": {
-		"kl8_failure_is_forgotten_before_its_client_hears",
-		"kl8_repeated_key_arrives_twice",
-	},
-	"An alert can skip a name": {
-		"accepted_alert_never_leaves_a_full_outbox",
-		"damaged_disk_makes_an_alert_skip_a_name",
-	},
-	"A blackout can give a person's letter to another": {
-		"blackout_gives_old_mail_to_the_next_person",
-		"blackout_gives_a_persons_mail_to_the_owner",
-	},
-	"Set-up shows the node's key to the Wi-Fi, and other secrets can leak": {
-		"kl50_setup_shows_the_key_to_the_wifi",
-		"kl51_command_gives_the_token_to_any_listener",
-		"typo_shows_a_forwards_password",
-		"setup_ignores_the_houses_address",
+	"A removed person's mail stays on the disk": {
 		"removed_persons_mail_stays_on_the_disk",
 	},
-	"A restored authority cannot revoke a newer key": {
-		"restored_authority_cannot_revoke",
-	},
-	"A bad disk can lose a bulletin or hold up a revocation": {
-		"hung_disk_keeps_a_revocation_from_being_announced",
-		"read_only_folder_forgets_a_bulletin",
-	},
-	"An invitation that is over can still act": {
-		"expired_invitation_makes_a_friend_after_a_blackout",
-		"removed_friend_is_still_welcomed",
-		"old_invitation_takes_a_friends_radio_away",
-		"revoked_keys_invitation_still_stands",
-		"setting_the_clock_ends_invitations",
-		"dropped_invitation_is_said_to_wait",
-		"acceptance_in_time_is_called_withdrawn",
-		"acceptance_past_a_full_list_leaves_a_false_friend",
-		"invitation_gets_no_courier",
-		"status_blames_the_firewall_for_a_refused_certificate",
-	},
-	"One party can shut others out": {
-		"repeated_invitations_stop_all_invitations",
-		"ka19_stranger_keeps_a_websocket_friend_out",
-		"replayed_dials_hold_websocket_connections",
-		"one_person_takes_all_of_the_wifi",
-	},
-	"A final state can be false after a lost disk or an image": {
-		"kl26_image_alone_calls_a_read_letter_expired",
-		"kj5_expired_letter_arrives_after_an_image",
-		"kl24_first_letter_expires_on_a_working_path",
-		"kl3_delivered_goes_back_to_pending",
-		"kj16_delivered_becomes_unknown_though_a_copy_is_left",
-		"kj8_acknowledged_mail_comes_back",
+	"A key counts as new after its sender's keys are replaced": {
 		"repeated_key_arrives_twice_after_new_keys",
 	},
-	"The status can claim copies that do not exist": {
-		"restored_node_says_covered_with_no_copy",
-		"status_names_a_keeper_for_mail_with_no_copy",
-		"ka5_age_is_wrong_after_a_restart",
-		"upgrade_marks_plain_mail_recovered",
-		"outbox_blames_the_destination",
-		"own_alert_shows_too_low_an_age",
+	"A carried message that was read can be called expired": {
+		"kl26_image_alone_calls_a_read_letter_expired:stated",
 	},
-	"Friends do not always correct a wrong clock": {
-		"friend_does_not_correct_a_slow_clock",
-		"late_witness_lets_a_clock_expire_mail",
+	"A wrong clock can hide a live bulletin": {
+		"friend_that_stayed_on_mends_no_bulletin:alone",
 	},
 	"Mail can be unknown though the nodes know enough": {
-		"old_ticket_makes_a_letter_unknown",
+		"old_ticket_makes_a_letter_unknown:cancel",
 		"backlog_of_an_outage_makes_incoming_mail_unknown",
 		"blackout_makes_an_old_loss_look_new",
 		"upgrade_old_friend_makes_waiting_mail_unknown",
 		"kl10_letter_that_its_sender_still_has_is_given_up",
 		"ka8_cancelled_letter_ends_unknown",
-		"old_restore_makes_new_carried_mail_unknown",
-		"firmware_upgrade_makes_carried_mail_unknown",
-	},
-	"A corrected or repeated list can go wrong": {
-		"repeat_of_a_finished_roll_call_sends_nothing",
-		"corrected_list_puts_the_warning_after_the_all_clear",
-		"corrected_list_keeps_the_old_deadline",
-		"corrected_roll_call_asks_everyone_twice",
-		"list_run_killed_at_its_end_sends_twice",
-		"upgrade_refuses_a_repeated_alert",
-	},
-	"Phones and programs can miss or repeat mail": {
-		"ntfy_since_id_skips_a_neighbours_letter",
-		"stream_with_since_drops_mail_that_waited",
-		"node_with_no_date_rings_no_phone",
-		"ntfy_poll_says_no_mail_during_a_catch_up",
-		"stream_repeats_the_other_topic",
-		"stopped_exec_leaves_its_command_running",
-		"orderly_stop_repeats_hundreds_of_forwards",
 	},
 	"Mail for a full person fails at once": {
 		"kl45_accepted_mail_for_a_person_expires_at_once",
 		"full_inboxes_hold_up_a_neighbours_urgent_letter",
-		"no_such_person_replies_are_dropped",
-		"persons_wait_does_not_outlast_a_start",
-	},
-	"A radio can send more than is set": {
-		"kl52_restart_renews_the_airtime",
-		"idle_direwolf_uses_a_tenth_of_the_channel",
-		"idle_radio_leaf_fills_the_channel",
-		"foreign_frame_says_upgrade_this_node",
-		"shared_radio_says_swap_cards",
-	},
-	"A small node can fill up or run out of memory": {
-		"unread_photos_let_sent_texts_kill_a_small_router",
-		"couriers_notes_kill_a_small_router_at_each_start",
-		"old_alerts_kill_a_small_router_at_each_start",
-		"read_backlogs_fill_a_small_disk_for_good",
-		"read_mail_of_people_stops_a_small_node",
-		"read_texts_stop_all_mail_to_a_small_router",
-		"failed_mail_shuts_a_person_up_for_good",
-		"open_pages_with_waiting_mail_stall_a_shelter",
-		"a_bulletin_for_many_open_pages_kills_a_router",
-		"hung_disk_stops_forwarded_bulletins",
-		"one_name_takes_the_whole_inbox",
-		"short_texts_fill_every_persons_inbox",
-		"few_failed_letters_stay_unconfirmed_for_good",
-		"kl36_failed_mail_stays_unconfirmed_for_good",
-	},
-	"A node with a working path can be unreachable": {
-		"cut_hides_a_node_behind_a_rated_link",
-		"relay_with_a_dead_disk_hides_a_node",
-		"used_up_airtime_never_comes_back",
-		"absent_friend_uses_up_the_airtime",
-		"radio_that_keys_up_slowly_jams_itself",
-		"new_baud_never_takes_effect",
-		"dead_name_server_keeps_a_websocket_down",
-		"websocket_never_links_at_a_long_round_trip",
-		"spare_radio_throttles_a_wired_link",
-		"link_returns_to_an_address_that_barely_works",
-		"one_way_address_stops_a_lossy_link",
-		"node_that_only_heard_dials_every_24_seconds",
 	},
 	"A friend's bad disk stops or slows mail": {
 		"lost_entry_stops_its_senders_mail_behind_a_read_only_friend",
-		"delivered_letter_is_hidden_after_a_restart_alone",
-		"friend_without_its_store_costs_each_end_22_seconds",
-		"damaged_copy_makes_a_photo_crawl_over_a_thin_link",
 		"new_data_disk_keeps_the_service_from_starting",
 	},
-	"A message can freeze the page or stay unread": {
-		"blank_message_can_never_be_read",
-		"long_words_freeze_the_page",
-	},
-	"Other mail can keep out or delay urgent mail": {
-		"upgrade_under_an_alert_refuses_all_mail",
-		"one_full_inbox_hangs_a_list_run",
-		"carried_mail_waits_long_after_room_is_made",
-		"carried_pouch_stalls_the_couriers_own_urgent_mail",
+	"A courier fetches all that it carries before it opens after a lost disk": {
 		"carried_pouches_hold_up_a_catch_up",
-		"burst_for_a_rated_link_is_not_refused",
 	},
 }

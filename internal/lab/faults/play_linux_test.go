@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -61,10 +62,14 @@ func play(t *testing.T, script string) {
 		t.Fatal(err)
 	}
 	defer os.RemoveAll(scratch)
+	script, which, hasCase := strings.Cut(script, ":")
 	runtime.LockOSThread() // the signal comes when this thread ends
 	cmd := exec.CommandContext(t.Context(), "unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `ip link set lo up && "$@"; exit`, "sh",
 		"/usr/bin/python3", "-B", filepath.Join(os.Getenv("FAULT_SOURCE"), "internal/lab/faults/scripts", script+".py"), os.Getenv(builtVariable))
 	cmd.Env, cmd.SysProcAttr = append(os.Environ(), "TMPDIR="+scratch), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if hasCase {
+		cmd.Env = append(cmd.Env, "FAULT_CASE="+which)
+	}
 	out, err := cmd.CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Error(err)
