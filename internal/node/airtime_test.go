@@ -33,6 +33,7 @@ func TestMailWaitsForAirtimeAndThenGoesOn(t *testing.T) {
 		within                  time.Duration
 	}{
 		{9.6, 0, 1, 5700, 1, 4 * time.Minute},
+		{9.6, 0, 1, 6500, 1, 7 * time.Minute},
 		{9.6, 0, 1, 9000, 2, 4 * time.Hour},
 		{9.6, 0.1, 1, 9000, 1, 4 * time.Hour},
 		{9.6, 0, 10, 64_000, 2, 30 * time.Minute},
@@ -47,7 +48,7 @@ func TestMailWaitsForAirtimeAndThenGoesOn(t *testing.T) {
 				for i := range c.senders {
 					net.Send(nth(i), mail.Offer{To: nth(1 - i), Body: body, Deadline: 24 * time.Hour})
 				}
-				if !net.RunUntil(c.within, func() bool { return len(net.Inbox(nth(0)))+len(net.Inbox(nth(1))) == c.senders }) {
+				if !net.RunUntil(c.within, func() bool { return len(net.Outcomes(nth(0)))+len(net.Outcomes(nth(1))) == c.senders }) {
 					t.Errorf("it has not arrived; the link is %+v", friendStatus(t, net, nth(0), nth(1)))
 				}
 			})

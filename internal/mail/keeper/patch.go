@@ -22,8 +22,11 @@ const (
 	MaxPatches = 1024
 
 	// Bodies are remembered for as long as the largest letter needs on a slow link, as far as all together fit.
-	handedFor   = 2 * time.Minute
-	HandedBytes = 512 << 10
+	// One letter's worth stays for as long as that needs on a radio with a limit on airtime.
+	allHandedFor = 2 * time.Minute
+	handedFor    = 3 * time.Hour
+	oneLetter    = 96 << 10
+	HandedBytes  = 512 << 10
 	// Senders count alike, so a patch may fit several bodies by all but its hash. This many are tried.
 	mostTries = 32
 )
@@ -112,7 +115,7 @@ func (k *Keeper) Handed(now time.Duration, to identity.Name, count uint64, text 
 		return
 	}
 	hs.list, hs.bytes = append(hs.list, h), hs.bytes+HandedCost(text)
-	for hs.bytes > HandedBytes || now >= hs.list[0].at+handedFor {
+	for hs.bytes > HandedBytes || now >= hs.list[0].at+handedFor || hs.bytes > oneLetter && now >= hs.list[0].at+allHandedFor {
 		hs.bytes -= HandedCost(hs.list[0].text)
 		hs.list[0], hs.list = handout{}, hs.list[1:]
 	}
