@@ -33,11 +33,11 @@ func TestMailWaitsForAirtimeAndThenGoesOn(t *testing.T) {
 		within                  time.Duration
 	}{
 		{9.6, 0, 1, 5700, 1, 4 * time.Minute},
-		{9.6, 0, 1, 6500, 1, 7 * time.Minute},
-		{9.6, 0, 1, 9000, 2, 4 * time.Hour},
-		{9.6, 0.1, 1, 9000, 1, 4 * time.Hour},
+		{9.6, 0, 1, 20_000, 1, 90 * time.Minute},
+		{9.6, 0, 1, 9000, 2, 3 * time.Hour},
+		{9.6, 0.1, 1, 9000, 1, 3 * time.Hour},
 		{9.6, 0, 10, 64_000, 2, 30 * time.Minute},
-		{1.2, 0, 10, 9000, 1, 75 * time.Minute},
+		{1.2, 0, 10, 9000, 1, 30 * time.Minute},
 	} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(c, seed), func(t *testing.T) {
@@ -68,6 +68,19 @@ func TestAnAbsentFriendLeavesTheOthersTheirAirtime(t *testing.T) {
 			net.Start(nth(2))
 			deliverSize(t, net, nth(0), nth(2), 12, 15*time.Minute) // its catch-up may have to be saved up for
 		})
+	}
+}
+
+func TestAFriendsReturnLeavesTheOthersTheirAirtime(t *testing.T) {
+	for seed := range uint64(4) {
+		net := rationed(t, seed, 9.6, 1, 2)
+		deliverSize(t, net, nth(0), nth(1), 12, time.Minute)
+		net.Run(20 * time.Second)
+		net.Kill(nth(2))
+		net.Run(170 * time.Second)
+		net.Start(nth(2))
+		net.Run(time.Minute)
+		deliverSize(t, net, nth(0), nth(1), 12, 30*time.Second)
 	}
 }
 

@@ -7,10 +7,21 @@
 - **Tests:** internal/node/airtime_test.go.
 - **Cost:** an absent friend is dialled more seldom while the allowance is not nearly whole.
 
-## What is left
+## The steps
 
-All figures are simulated. Mail that outruns the allowance takes three to five times its usual bytes: a letter of 20 kB at 9,600 bit/s and 1% took about 3 hours and 220 kB, against 53 kB with no limit. Before the rationing it took 4 h 40 min, and a text at 1,200 bit/s and 1% had not come after 10 hours. The end that still has airtime goes on asking, and the link's acknowledgements of that take most of what the other gets back. The cure would be word on the link that an end is short.
+All figures are simulated, at 9,600 bit/s and 1%. A letter of 20 kB takes 53 kB with no limit.
 
-At first every parcel waited for the whole reserve. Bare acknowledgements of the friend's repeats then kept back the reply that would end them, and a friend that restarted waited 42 minutes. With parcels riding on those acknowledgements it waits 5.
+| Step | Time | Bytes of both ends |
+|---|---|---|
+| Links wait for airtime | 4 h 40 min | 360 kB |
+| Questions are rationed while this end is short | 3 h 20 min | about 260 kB |
+| Parcels ride on acknowledgements | 3 h | 220 kB |
+| A keeper remembers one handed letter for hours, at up to 96 KiB of memory, so that it is not copied back | 63 min | 79 kB |
+
+A friend that still had airtime went on asking, and acknowledgements took all that the short end got back: after a friend's return, 3 of 14 texts had not come in two hours. With questions to a silent friend rationed too, all came within 7 s. That costs time if a packet is lost beyond the link: its third try waits for 16 times its airtime to come back.
+
+At 1,200 bit/s and 1%, a start needs more than the allowance, and the first text takes 50 minutes.
+
+At first every parcel waited for the whole reserve. Bare acknowledgements of the friend's repeats then kept back the reply that would end them, and a friend that restarted waited 42 minutes. With parcels riding on those acknowledgements it waited 5.
 
 Tried and dropped: keeping only the newest two answers of one shape in the queue. It gained nothing, and lost receipts cost resends.

@@ -114,14 +114,11 @@ func (l *Link) affordsDial(now time.Duration, to Endpoint, overdue time.Duration
 	return (l.handshake.dials < eagerDials || l.set.owed(to) <= nearlyWhole || overdue >= t.slowDialGap()) && l.affordsSession(now, to, t.reserve())
 }
 
-// Scarcity is how long the airtime for so many bytes takes to come back, if the allowance is nearly used up, or else 0.
-func (l *Link) Scarcity(bytes int) time.Duration {
-	if l.address == nil || l.set.owed(l.address) == 0 {
-		return 0
+// AirCost is how long the airtime for so many bytes takes to come back, or 0 with no limit, and whether it is nearly used up.
+func (l *Link) AirCost(bytes int) (cost time.Duration, scarce bool) {
+	if l.address == nil || l.address.Transport().Airtime == 0 {
+		return 0, false
 	}
 	t := l.address.Transport()
-	if l.set.airWait(l.address, t.reserve()+t.OnAir(t.MTU)+t.burst()/4) == 0 {
-		return 0
-	}
-	return t.earning(t.OnAir(barePacket + bytes))
+	return t.earning(t.OnAir(barePacket + bytes)), l.set.airWait(l.address, t.reserve()+t.OnAir(t.MTU)+t.burst()/4) > 0
 }

@@ -9,9 +9,12 @@ import (
 
 // Senders ask again every few seconds, and a radio whose airtime is nearly used up may need minutes for one packet. Their
 // questions, and the answers to each, would take all that both ends get back. So such a link takes questions of one
-// shape only so often that they use one part in rationShare of it.
+// shape only so often that they use one part in rationShare of it. So does one whose friend has stopped sending packets:
+// that friend may be short, and would spend all that it gets back on acknowledgements.
 const (
 	rationShare = 16
+	// So many questions of one shape pass before the friend counts as silent.
+	freeTries = 2
 	// A signal that is no longer than this is a receipt.
 	longestReceipt = 100
 )
@@ -23,8 +26,18 @@ type shape struct {
 	lane, size int
 }
 
-// rations have when each may next pass.
-type rations map[shape]time.Duration
+type rations map[shape]ration
+
+type ration struct {
+	until time.Duration
+	tries int // since the friend's last packet
+}
+
+func (rs rations) friendHeard() {
+	for s, r := range rs {
+		rs[s] = ration{until: r.until}
+	}
+}
 
 // asksAgain reports whether a packet's sender repeats it until it has an answer.
 func (p *Packet) asksAgain() bool {
@@ -41,18 +54,20 @@ func (p *Packet) asksAgain() bool {
 
 // overRation counts a packet for a link, unless it is to be dropped.
 func (r *Relay) overRation(now time.Duration, slot int, p *Packet) bool {
-	cost, port := r.Links.At(slot).Scarcity(p.wireSize()), &r.ports[slot]
+	port := &r.ports[slot]
+	cost, scarce := r.Links.At(slot).AirCost(p.wireSize())
 	if cost == 0 || !p.asksAgain() {
 		return false
 	}
-	maps.DeleteFunc(port.rations, func(_ shape, at time.Duration) bool { return at <= now })
+	maps.DeleteFunc(port.rations, func(_ shape, r ration) bool { return r.until <= now })
 	s := shape{p.From, p.To.ID, p.Kind, p.lane(), len(p.Payload)}
-	if port.rations[s] != 0 || len(port.rations) >= mostOthers {
+	last, repeated := port.rations[s]
+	if repeated && scarce || last.tries >= freeTries || len(port.rations) >= mostOthers {
 		return true
 	}
 	if port.rations == nil {
 		port.rations = rations{}
 	}
-	port.rations[s] = now + rationShare*cost
+	port.rations[s] = ration{now + rationShare*cost, last.tries + 1}
 	return false
 }
