@@ -29,13 +29,14 @@ type shape struct {
 type rations map[shape]ration
 
 type ration struct {
-	until time.Duration
-	tries int // since the friend's last packet
+	until  time.Duration
+	scarce bool // airtime was, when the last one passed
+	tries  int  // since the friend's last packet
 }
 
 func (rs rations) friendHeard() {
 	for s, r := range rs {
-		rs[s] = ration{until: r.until}
+		rs[s] = ration{until: r.until, scarce: r.scarce}
 	}
 }
 
@@ -61,13 +62,13 @@ func (r *Relay) overRation(now time.Duration, slot int, p *Packet) bool {
 	}
 	maps.DeleteFunc(port.rations, func(_ shape, r ration) bool { return r.until <= now })
 	s := shape{p.From, p.To.ID, p.Kind, p.lane(), len(p.Payload)}
-	last, repeated := port.rations[s]
-	if repeated && scarce || last.tries >= freeTries || len(port.rations) >= mostOthers {
+	last := port.rations[s]
+	if last.scarce && scarce || last.tries >= freeTries || len(port.rations) >= mostOthers {
 		return true
 	}
 	if port.rations == nil {
 		port.rations = rations{}
 	}
-	port.rations[s] = ration{now + rationShare*cost, last.tries + 1}
+	port.rations[s] = ration{now + rationShare*cost, scarce, last.tries + 1}
 	return false
 }
