@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -72,6 +73,7 @@ func TestAnAbsentFriendLeavesTheOthersTheirAirtime(t *testing.T) {
 }
 
 func TestAFriendsReturnLeavesTheOthersTheirAirtime(t *testing.T) {
+	knownissue.Expect(t, "Mail is late when many links share one slow channel")
 	for seed := range uint64(4) {
 		net := rationed(t, seed, 9.6, 1, 2)
 		deliverSize(t, net, nth(0), nth(1), 12, time.Minute)

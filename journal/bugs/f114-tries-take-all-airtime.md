@@ -18,7 +18,7 @@ All figures are simulated, at 9,600 bit/s and 1%. A letter of 20 kB takes 53 kB 
 | Parcels ride on acknowledgements | 3 h | 220 kB |
 | A keeper remembers one handed letter for hours, at up to 96 KiB of memory, so that it is not copied back | 63 min | 79 kB |
 
-A friend that still had airtime went on asking, and acknowledgements took all that the short end got back: after a friend's return, 3 of 14 texts had not come in two hours. With questions to a silent friend rationed too, all came within 7 s. That costs time if a packet is lost beyond the link: its third try waits for 16 times its airtime to come back.
+A friend that still had airtime went on asking, and acknowledgements took all that the short end got back: after a friend's return, 3 of 14 texts had not come in two hours. With questions to a silent friend rationed too, all came within 7 s in a first form, which also held back questions for one that had passed while airtime was ample. That was taken out after a text on real processes needed 30.3 s. **A friend's return is still open:** `FAULT_CASE=back` fails on real processes, since the upkeep of the return takes what is left of the allowance, and `TestAFriendsReturnLeavesTheOthersTheirAirtime` is expected to fail. Rationing costs time if a packet is lost beyond the link: its third try waits for 16 times its airtime to come back.
 
 At 1,200 bit/s and 1%, a start needs more than the allowance, and the first text takes 50 minutes.
 

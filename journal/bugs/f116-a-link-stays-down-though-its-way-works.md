@@ -2,7 +2,8 @@
 
 - **Found by** testers at 9ca07a8: `new_baud_never_takes_effect`, `dead_name_server_keeps_a_websocket_down`, `websocket_never_links_at_a_long_round_trip`.
 - **Causes:** a link kept a radio's old options as the place where the friend was last heard, and dialled that first. WebSocket looked its name up afresh for each connection. A stranger's five seconds ran out before its first packet came.
-- **Fix:** a link leaves a radio that is no longer listed (`followRadio`). WebSocket falls back on the address last reached, also a proxy's (websocket/places.go). A connection whose dial has been answered gets 12 s for its proof, once.
-- **Tests:** `TestARadiosNewOptionsReplaceTheOld`, `TestANameThatNoLongerResolvesKeepsItsLastAddress`, `TestAFarFriendHasTimeToProveItself`.
-- **Cost:** a second look-up for each reconnection. As with UDP, a restart forgets the address. A recorded dial can hold a stranger's place for 12 s in place of 5.
-- **Left:** WebSocket cannot link at a round trip of over 12 s, and its 15 s to connect must cover two round trips, or more with TLS.
+- **Fix:** a link leaves a radio that is no longer listed (`followRadio`). WebSocket falls back on the address last reached, also a proxy's (websocket/places.go). A request carries a sealed packet as it does a dial, so a far friend proves itself with its second connection.
+- **Tests:** `TestARadiosNewOptionsReplaceTheOld`, `TestANameThatNoLongerResolvesKeepsItsLastAddress`, `TestAFriendsProofGoesWithItsRequest`.
+- **Cost:** a second look-up for each reconnection. As with UDP, a restart forgets the address.
+- **Left:** WebSocket cannot link at a round trip of over 7.5 s, or less with TLS: its 15 s to connect must cover two.
+- **Wrong guess:** more time for a stranger whose dial was answered. That broke the promise of 5 s, and `replayed_dials_hold_websocket_connections`.

@@ -23,8 +23,7 @@ const (
 	// With one more than mostStrangers the greediest is closed, so that it keeps no friend out.
 	mostStrangers   = link.MaxLinks
 	strangerLife    = 5 * time.Second
-	answeredLife    = 12 * time.Second // from the first answer to its dials, since the proof takes a round trip more
-	strangerPackets = 64               // a friend that has not heard of this node's restart sends some that are not answered
+	strangerPackets = 64 // a friend that has not heard of this node's restart sends some that are not answered
 	friendLife      = 2 * longestSilence
 )
 
@@ -106,9 +105,6 @@ func (b *Bind) accept(w http.ResponseWriter, r *http.Request) {
 func (b *Bind) answer(in *incoming, packet []byte) chan<- []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if in.step < answered && slices.Contains(b.strangers, in) {
-		in.life.Reset(answeredLife)
-	}
 	if in.step = max(in.step, answered); in.step != proven && link.IsSealed(packet) {
 		in.step = proven
 		b.unlist(in)

@@ -40,7 +40,7 @@ func (URL) Transport() link.Transport { return transport }
 // An outgoing is the latest connection to a URL. It needs the bind's mutex.
 type outgoing struct {
 	queue   chan []byte // nil once it has ended
-	dial    []byte      // the latest that no request has had
+	dial    []byte      // the latest dial or sealed packet that no request has had
 	beganAt time.Time
 	failure error // why it could not be made, or the one before while it is being made
 }
@@ -59,7 +59,7 @@ func (b *Bind) dial(to URL, packet []byte) chan<- []byte {
 		o = new(outgoing)
 		b.dialled[to] = o
 	}
-	if link.IsDial(packet) {
+	if link.IsDial(packet) || link.IsSealed(packet) { // a far friend's connection ends with the answer, so its proof opens the next
 		o.dial = bytes.Clone(packet)
 	}
 	if o.queue == nil && time.Since(o.beganAt) >= redialGap {

@@ -1,23 +1,19 @@
 package websocket
 
 import (
+	"encoding/base64"
+	"net/http"
+	"net/http/httptest"
 	"testing"
-	"time"
-
-	ws "github.com/coder/websocket"
 )
 
-func TestAFarFriendHasTimeToProveItself(t *testing.T) {
-	t.Parallel()
-	conn, err := calling(t, nil).connect(URL("ws://"+listening(t)), []byte(dial))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.CloseNow()
-	conn.Read(t.Context())
-	time.Sleep(strangerLife + time.Second/2)
-	conn.Write(t.Context(), ws.MessageBinary, []byte(sealed))
-	if _, got, err := conn.Read(t.Context()); string(got) != sealed {
-		t.Errorf("got %q, %v", got, err)
+// A stranger's time can be shorter than a round trip.
+func TestAFriendsProofGoesWithItsRequest(t *testing.T) {
+	early := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { early <- r.Header.Get(dialHeader) }))
+	defer server.Close()
+	calling(t, nil).Send(URL("ws://"+server.Listener.Addr().String()), []byte(sealed))
+	if got := <-early; got != base64.StdEncoding.EncodeToString([]byte(sealed)) {
+		t.Errorf("the request has %q", got)
 	}
 }
