@@ -84,9 +84,12 @@ func (b *Bind) accept(w http.ResponseWriter, r *http.Request) {
 	in.step = upgraded
 	copy(in.networks[len(in.networks)/2:], networksOf(client))
 	b.mu.Unlock()
-	early, _ := base64.StdEncoding.DecodeString(r.Header.Get(dialHeader))
-	if len(early) > 0 && len(early) <= link.MaxPacket {
-		b.receive(in, bytes.Clone(early))
+	dial, proof, _ := strings.Cut(strings.Join(r.Header.Values(dialHeader), ","), ",")
+	var early [2][]byte
+	for i, text := range []string{proof, dial} { // a new dial would void the proof
+		if early[i], _ = base64.StdEncoding.DecodeString(strings.TrimSpace(text)); len(early[i]) > 0 && len(early[i]) <= link.MaxPacket {
+			b.receive(in, bytes.Clone(early[i]))
+		}
 	}
 	b.carry(conn, in.queue, func(packet []byte) bool {
 		b.mu.Lock()
@@ -94,7 +97,7 @@ func (b *Bind) accept(w http.ResponseWriter, r *http.Request) {
 			packets++
 		}
 		b.mu.Unlock()
-		if packets <= strangerPackets && !bytes.Equal(packet, early) {
+		if packets <= strangerPackets && !bytes.Equal(packet, early[0]) && !bytes.Equal(packet, early[1]) {
 			b.receive(in, packet)
 		}
 		return packets <= strangerPackets

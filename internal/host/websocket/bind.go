@@ -22,7 +22,7 @@ const (
 	longestSilence = 15 * time.Second
 	// mostQueued packets wait for one connection, which is over a link's largest window. Others are dropped.
 	mostQueued = 256
-	// dialHeader of the request has a copy of a dial or a sealed packet, which saves a round trip of the few seconds that a stranger gets.
+	// dialHeader of the request has a copy of a dial, and then of a proof, which saves a round trip of the few seconds that a stranger gets.
 	dialHeader = "Voltmesh-Dial"
 )
 

@@ -39,10 +39,10 @@ func (URL) Transport() link.Transport { return transport }
 
 // An outgoing is the latest connection to a URL. It needs the bind's mutex.
 type outgoing struct {
-	queue   chan []byte // nil once it has ended
-	dial    []byte      // the latest dial or sealed packet that no request has had
-	beganAt time.Time
-	failure error // why it could not be made, or the one before while it is being made
+	queue       chan []byte // nil once it has ended
+	dial, proof []byte      // the latest that no request has had
+	beganAt     time.Time
+	failure     error // why it could not be made, or the one before while it is being made
 }
 
 // dial returns the queue of a URL's connection for a packet, or nil.
@@ -59,8 +59,10 @@ func (b *Bind) dial(to URL, packet []byte) chan<- []byte {
 		o = new(outgoing)
 		b.dialled[to] = o
 	}
-	if link.IsDial(packet) || link.IsSealed(packet) { // a far friend's connection ends with the answer, so its proof opens the next
+	if link.IsDial(packet) {
 		o.dial = bytes.Clone(packet)
+	} else if link.IsSealed(packet) || link.IsAnswer(packet) { // a far friend's first connection ends before its proof arrives
+		o.proof = bytes.Clone(packet)
 	}
 	if o.queue == nil && time.Since(o.beganAt) >= redialGap {
 		o.queue, o.beganAt = make(chan []byte, mostQueued), time.Now()
@@ -71,10 +73,10 @@ func (b *Bind) dial(to URL, packet []byte) chan<- []byte {
 
 func (b *Bind) keep(to URL, o *outgoing, queue <-chan []byte) {
 	b.mu.Lock()
-	dial := o.dial
-	o.dial = nil
+	dial, proof := o.dial, o.proof
+	o.dial, o.proof = nil, nil
 	b.mu.Unlock()
-	conn, err := b.connect(to, dial)
+	conn, err := b.connect(to, dial, proof)
 	b.mu.Lock()
 	o.failure = err
 	b.mu.Unlock()
@@ -98,11 +100,15 @@ func (b *Bind) Failure(to link.Endpoint) error {
 }
 
 // connect follows no redirect, so a card leads only where it says.
-func (b *Bind) connect(to URL, dial []byte) (*ws.Conn, error) {
+func (b *Bind) connect(to URL, early ...[]byte) (*ws.Conn, error) {
+	header := http.Header{}
+	for _, packet := range early {
+		header.Add(dialHeader, base64.StdEncoding.EncodeToString(packet))
+	}
 	ctx, cancel := context.WithTimeout(b.ctx, dialTimeout)
 	defer cancel()
 	client := &http.Client{Transport: opener{b.proxy, &b.places}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	conn, _, err := ws.Dial(ctx, string(to), &ws.DialOptions{HTTPClient: client, HTTPHeader: http.Header{dialHeader: {base64.StdEncoding.EncodeToString(dial)}}})
+	conn, _, err := ws.Dial(ctx, string(to), &ws.DialOptions{HTTPClient: client, HTTPHeader: header})
 	if cause, ok := errors.AsType[*url.Error](err); ok {
 		err = cause.Err
 	}

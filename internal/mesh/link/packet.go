@@ -40,3 +40,6 @@ func widen(low uint16, near uint32) uint32 { return near + uint32(int16(low-uint
 
 // widenSeq is like widen, for the 15 bits of a parcel's number.
 func widenSeq(low uint16, near uint32) uint32 { return near + uint32(int16((low-uint16(near))<<1)>>1) }
+
+// IsAnswer reports whether a packet answers a dial.
+func IsAnswer(packet []byte) bool { return len(packet) > 0 && packet[0]&kindMask == kindAnswer }
