@@ -51,6 +51,14 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 			t.Errorf("the metrics name no friend:\n%s", metrics)
 		}
 	}
+	for code, s := range map[string]Status{
+		"catching_up":  {Node: node.Status{Mail: mail.Status{Withheld: true}}},
+		"reader_stuck": {HeldUp: []HeldUp{{Person: "ana"}}},
+	} {
+		if got := statusJSON(s).Warnings; got[0].Code != code {
+			t.Errorf("for another cause of %q the status has %v", code, got)
+		}
+	}
 	refusal := explain(behind)
 	for _, words := range []string{"its disk is empty", "farm-3 (silent for 1m30s)", "voltmesh friend give-up NAME"} {
 		if !strings.Contains(refusal.Message, words) {

@@ -6,6 +6,6 @@
 
 **Cause.** The mark says that the reader may have had this id, and it had. The judge knew only of copies that are put back as reasons for one.
 
-**Fix.** The judge takes a mark as true if that reader has had the letter. The repeat itself is judged as before. The node is unchanged.
+**Fix.** The judge takes a mark as true if that reader had the letter before a loss that left its node in doubt. The repeat itself is judged as before. The node is unchanged.
 
-**Test.** `TestAMarkOnALetterThatItsReaderHasHadIsTrue`.
+**Test.** `TestAMarkOnALetterThatItsReaderHasHadNeedsALossWithDoubt`.

@@ -79,10 +79,13 @@ func TestAcknowledgementsHoldNothingUpAndNeverPassTheServer(t *testing.T) {
 	}}
 	hook, _ := url.Parse(server.URL)
 	Run(ctx, func(folder.Forward) Node { return node }, t.TempDir(), []folder.Forward{{Name: "hook", Webhook: hook}})
-	if acked.Load() != backlog || acks.Load() > 3+backlog/mostUnacked {
+	if acked.Load() != backlog || acks.Load() > 3+backlog/mostRepeats {
 		t.Errorf("%d were acknowledged, in %d calls", acked.Load(), acks.Load())
 	}
 }
+
+// mostRepeats is not taken from the code, so that a change there moves no test's limit.
+const mostRepeats = 16
 
 func TestASlowAcknowledgementLeavesFewMessagesToRepeat(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
@@ -111,7 +114,7 @@ func TestASlowAcknowledgementLeavesFewMessagesToRepeat(t *testing.T) {
 		}
 		reached := 0
 		for _, cursor := range slices.Sorted(slices.Values(cursors)) {
-			if cursor <= reached+mostUnacked {
+			if cursor <= reached+mostRepeats {
 				reached = cursor
 			}
 		}

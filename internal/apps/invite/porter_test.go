@@ -300,7 +300,7 @@ func TestAFloodTakesBoundedRoomGetsFewAnswersAndShutsOutNoFriend(t *testing.T) {
 		}
 	}
 	all, _ := a.All()
-	if open := a.saved.count((*talk).open); len(all) != mostTalks || open != MostOpen || len(a.waiting) > mostCrowded || len(a.tray) > 0 || a.saves > 24 || all[len(all)-1].LeftS > Life.Seconds() {
+	if open := a.saved.count((*talk).open); len(all) != mostTalks || open != MostOpen || len(a.waiting) > 256 || len(a.tray) > 0 || a.saves > 23 || all[len(all)-1].LeftS > Life.Seconds() {
 		t.Errorf("it keeps %d, of which %d are open, has %d to send, and saved %d times", len(all), open, len(a.waiting), a.saves)
 	}
 	a.waiting = nil // those are not for b

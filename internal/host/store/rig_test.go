@@ -25,6 +25,7 @@ type rig struct {
 	reading  func(path string, offset int64, n int) (int, error)
 	growing  func(bytes int64) error
 	segment  int64 // replaces the size of a segment, unless it is 0
+	signless bool  // the folder had no NeverRunFile at the last start
 	finished chan string
 	broke    atomic.Pointer[error]
 }
@@ -56,6 +57,8 @@ func (r *rig) reopen() *rig {
 	}
 	finished := make(chan string, maxLogs)
 	r.finished = finished
+	_, err := os.Stat(filepath.Join(r.node, folder.NeverRunFile))
+	r.signless = err != nil
 	resume := r.broke.Swap(nil) == nil
 	s, err := open(r.node, r.owner, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading, r.growing})
 	must(r.t, err)
@@ -89,7 +92,7 @@ func (r *rig) add(log string, records ...[]byte) {
 func (r *rig) expect(origin cause) {
 	r.t.Helper()
 	want := causes[origin]
-	if want.MayHaveRun = want.New && r.Origin().MayHaveRun; r.Origin() != want {
+	if want.MayHaveRun = want.New && r.signless; r.Origin() != want {
 		r.t.Fatalf("the origin is %+v (%s), not %+v", r.Origin(), r.Damage(), causes[origin])
 	}
 }

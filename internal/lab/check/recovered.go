@@ -12,11 +12,17 @@ import (
 const cursorNames = 32
 
 // takeMark is for a read that is marked as recovered. That excuses its order, so it must be true.
-// It is so of any row that this reader has had. Whether that may come again is judged apart from this.
 func (j *judge) takeMark(row int, reader uint, at time.Duration) {
-	if j.r.Counts["recovered"]++; j.messages[row].readBy&(1<<reader) == 0 && !j.explainsMark(row, at) {
+	if j.r.Counts["recovered"]++; !j.readBeforeADoubt(row, reader, at) && !j.explainsMark(row, at) {
 		j.falseStatus(j.aboutRow(row), "marked as recovered %s, which no fault explains", moment(at))
 	}
+}
+
+// readBeforeADoubt reports whether a reader had a row before a loss that left its node unsure of its history.
+// Whether the row may come again is judged apart from this.
+func (j *judge) readBeforeADoubt(row int, reader uint, by time.Duration) bool {
+	m, to := &j.messages[row], j.s.Traffic[row].To
+	return m.readBy&(1<<reader) != 0 && j.firstLoss(to, m.arrived, func(own loss) bool { return j.inDoubt(to, own) }) <= by
 }
 
 // explainsMark reports whether, by a time, faults can have kept a row from being both listed and in order.

@@ -87,8 +87,14 @@ func TestAMarkExcusesADoubleOnlyPastWhatACursorNames(t *testing.T) {
 	})
 }
 
-func TestAMarkOnALetterThatItsReaderHasHadIsTrue(t *testing.T) {
+func TestAMarkOnALetterThatItsReaderHasHadNeedsALossWithDoubt(t *testing.T) {
+	again := func(r run) { r.send(1, 0, 2).deliver(2).read(100, recovered) }
+	noCursor := func(r run) { r.h.Clients = scenario.NoCursor; again(r) }
 	runCases(t, map[string]func(run){
-		"duplicated: it excuses no repeat": func(r run) { r.send(1, 0, 2).deliver(8).read(100, recovered) },
+		"ok: its friend loses its disk too": func(r run) { r.wipe(1, 2); noCursor(r) },
+		"false_status: one disk":            func(r run) { r.wipe(2); noCursor(r) },
+		"false_status: no fault":            noCursor,
+		"false_status duplicated: a cursor": again,
+		"duplicated: it excuses no repeat":  func(r run) { r.wipe(1, 2); again(r) },
 	})
 }

@@ -176,7 +176,7 @@ func TestTheLast100000AreRememberedInLittleMemory(t *testing.T) {
 		}
 	}
 	offerAll(other, sent, sent+remembered)
-	l.run(2 * mail.KeyLife)
+	l.run(13 * time.Minute) // keys stay for 10 minutes, and go in steps of 2
 	offerAll(l.own, sent-remembered, sent)
 	offerAll(l.own, sent-remembered-1, sent-remembered)
 	if unread := l.own.status().Unread; unread != 1 {

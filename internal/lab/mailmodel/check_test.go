@@ -59,6 +59,15 @@ func TestABrokenPromiseIsASurprise(t *testing.T) {
 	}
 }
 
+// The model sends a cancel with every letter, so that alone must excuse no order.
+func TestALetterThatHasOnlyLeftIsNotGivenUp(t *testing.T) {
+	var s state
+	s.letters[0].cancels, s.ends[dst].fooled = 1, true
+	if new(model).givenUpOn(&s, 0) {
+		t.Error("later letters may pass it")
+	}
+}
+
 func TestAnEntryThatIsMovedCanBeHiddenFromAReader(t *testing.T) {
 	var out strings.Builder
 	checked, surprises := Check(&out, Options{Match: regexp.MustCompile("^limit/moved-entry$"), Limit: 3e5})

@@ -122,10 +122,12 @@ func (m *model) judge(s *state) {
 	}
 }
 
-// givenUpOn reports whether a letter's sender has let later ones pass it. After a fork it may then come late, and marked.
+// givenUpOn reports whether a letter's sender may have let later ones pass it: it is overdue, or one branch of a fork has
+// refused it. It may then come late, and marked.
 func (m *model) givenUpOn(s *state, l uint8) bool {
 	_, lapsed := s.ends[src].find(^set(0), opLapse, l)
-	return lapsed || s.letters[l].cancels != 0
+	_, refused := s.ends[dst].find(^set(0), opRefuse, l)
+	return lapsed || refused && s.ends[dst].fooled
 }
 
 // excused reports whether a client with no cursor may now be answered from an old disk.

@@ -145,6 +145,7 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a reader with no cursor gets no mark":         NewTrial(660017654, AtAll),
 		"a node answers from an old image":             NewTrial(81000016, AtHistory),
 		"a passed letter fails early":                  NewTrial(73102606, AtAll),
+		"a true mark is called false":                  NewTrial(851216665, AtMail),
 		"damage makes an alert skip a name":            NewTrial(77302269, AtAlerts),
 		"an alert's passed letter fails early":         NewTrial(16983, AtAlerts),
 		"a friend's mended disk is never used again":   NewTrial(1669, AtMail),
