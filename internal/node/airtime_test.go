@@ -49,7 +49,9 @@ func TestMailWaitsForAirtimeAndThenGoesOn(t *testing.T) {
 				for i := range c.senders {
 					net.Send(nth(i), mail.Offer{To: nth(1 - i), Body: body, Deadline: 24 * time.Hour})
 				}
-				if !net.RunUntil(c.within, func() bool { return len(net.Outcomes(nth(0)))+len(net.Outcomes(nth(1))) == c.senders }) {
+				if !net.RunUntil(c.within, func() bool {
+					return len(net.Inbox(nth(0)))+len(net.Inbox(nth(1))) == c.senders && len(net.Outcomes(nth(0)))+len(net.Outcomes(nth(1))) == c.senders
+				}) {
 					t.Errorf("it has not arrived; the link is %+v", friendStatus(t, net, nth(0), nth(1)))
 				}
 			})

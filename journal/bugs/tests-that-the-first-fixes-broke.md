@@ -1,6 +1,6 @@
 # Tests that the fixes of format 5 broke
 
-The full test run found each. None of these changes has had a second reader.
+The full test run found each. The changes have had [a second reading](second-reading-of-changed-checks.md).
 
 | Test | Cause | What was done |
 |---|---|---|
