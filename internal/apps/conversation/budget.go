@@ -64,8 +64,8 @@ func (s *Shelf) account(slot *slot, now usage) {
 
 // report tells the shelf of the book, whenever that is unlocked.
 func (b *Book) report() {
-	now := usage{history: b.history(), unread: b.unreadBytes, lines: b.lines()}
-	if b.kept {
+	now := b.budgeted()
+	if now.unread = b.unreadBytes; b.kept {
 		now.notes, now.noteBytes = b.noted.notes, b.noted.noteBytes
 	}
 	hold := b.hold()
@@ -119,7 +119,7 @@ func (b *Book) roomForNotes() usage {
 // dropsSoon reports whether the history is near its own limit, or is near to being the largest when the budget is spent.
 func (b *Book) dropsSoon() bool {
 	const near = 0.8
-	history, lines := b.history(), b.lines()
+	history, own := b.history(), b.budgeted()
 	s := b.shelf
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -129,8 +129,8 @@ func (b *Book) dropsSoon() bool {
 	}
 	nears := func(size, limit int64) bool { return float64(size) > near*float64(limit) }
 	return nears(history, maxHistory) ||
-		nears(s.total.history, s.budget.history) && nears(history, most.history) ||
-		nears(s.total.lines, s.budget.lines) && nears(lines, most.lines)
+		nears(s.total.history, s.budget.history) && nears(own.history, most.history) ||
+		nears(s.total.lines, s.budget.lines) && nears(own.lines, most.lines)
 }
 
 // Keep holds the history within the budget until the shelf's context ends. The book that takes most gives way.

@@ -46,6 +46,8 @@ type line struct {
 	Removed []messageKey `json:"removed,omitempty"`
 	// Spans says how far each run's messages have been in the file, also those that it has let go.
 	Spans map[uint64]span `json:"spans,omitempty"`
+	// Inherited is in the first line that is added to a file, and in the lists of one that was written afresh.
+	Inherited *inheritance `json:"inherited,omitempty"`
 	place
 
 	size    int64
