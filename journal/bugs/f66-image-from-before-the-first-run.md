@@ -13,3 +13,13 @@
 **Tests.** `TestASignOfAnotherBootMayBeAnImages`, `TestAFirstStartThatMayBeAnImagesWaitsForOneFriend`.
 
 **Cost.** A node that was prepared elsewhere, or by an earlier release, takes no mail before its first contact with a friend.
+
+## The wait left offers unanswered
+
+**Found by** a tester (a model): `first_start_alone_hangs_offers`. An offer got no answer in 45 s, and was sent once the friend came. `friend give-up` was refused.
+
+**Cause.** Offers wait through a start, since every start used to end by itself.
+
+**Fix.** The guard says when a start has become a wait for a friend. From then on offers are refused with the cause, as reads are. An owner who knows that the node never ran gives up its friends, and it opens. Accepting without that would bring the first bug back: the copy and the image have the same files.
+
+**Test.** `TestAFirstStartThatWaitsForAFriendRefusesOffersUntilThatIsGivenUp`.

@@ -50,8 +50,10 @@ func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
 		switch o := &b.earlyOffers[0]; {
 		case b.outbox != nil:
 			b.desk.Send(now, o.at, &o.offer, o.done)
-		case b.log.Guard.Starting() || b.loading != nil: // it opens by itself
+		case b.loading != nil: // it opens by itself
 			return wire.Never
+		case b.log.Guard.Starting() && now < b.log.Guard.StallsAt():
+			return b.log.Guard.StallsAt()
 		case now < o.at+offerPatience:
 			return o.at + offerPatience
 		default:

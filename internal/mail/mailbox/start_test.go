@@ -183,3 +183,28 @@ func TestOnlyAnOrdinaryStartIsWorthAReadersWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstStartThatWaitsForAFriendRefusesOffersUntilThatIsGivenUp(t *testing.T) {
+	r := newRig(t)
+	r.cut = true
+	r.own.boot(&disk.Memory{}, disk.Origin{New: true, MayHaveRun: true})
+	offer := func() error {
+		answer := errors.New("no answer")
+		r.own.box.Send(r.now, mail.Offer{To: "far", Deadline: time.Hour}, func(_ mail.Accepted, err error) { answer = err })
+		r.run(20 * time.Second)
+		return answer
+	}
+	err := offer()
+	closed, is := errors.AsType[*mail.Closed](err)
+	if !is || closed.Starting() {
+		t.Fatalf("alone, an offer gets: %v", err)
+	}
+	for _, friend := range closed.WaitingFor {
+		if err := r.own.box.GiveUp(r.now, friend.Name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := offer(); err != nil {
+		t.Errorf("with its friends given up, an offer gets: %v", err)
+	}
+}

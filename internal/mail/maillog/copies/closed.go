@@ -37,8 +37,8 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 		closed.Cause = "the disk of data/ is not mounted, and " + g.catchUp.Doubt + mountIt
 	case g.phase == behind && g.origin.Unmounted && !g.origin.Hidden:
 		closed.Cause += ", and the disk of data/ is not mounted (if that is gone for good, delete data.mounted in the node's folder)"
-	case g.needsAWitness() && now >= g.roster.friends[0].heardAt+openAfterBoot:
-		closed.Cause = "its folder may be an image from before its first run, which any one friend can tell"
+	case now >= g.StallsAt():
+		closed.Cause = "its folder may be an image from before its first run, which any one friend can tell. If it has never run, give its friends up"
 	case closed.Cause == "":
 		closed.Cause = mail.JustStarted
 	}
@@ -46,7 +46,7 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 		closed.Cause += "; its own disk takes no writes, so mend that or make room on it"
 	}
 	for _, f := range g.roster.friends {
-		if g.phase == starting && !f.met || g.awaits(f) && !(g.unproven && f.met) && !g.heldUpByDisk(now) {
+		if g.phase == starting && !f.met && g.mayWitness(f) || g.awaits(f) && !(g.unproven && f.met) && !g.heldUpByDisk(now) {
 			closed.WaitingFor = append(closed.WaitingFor, mail.Silent{Name: f.name, For: now - f.heardAt})
 		}
 	}

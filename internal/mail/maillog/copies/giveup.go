@@ -12,6 +12,10 @@ import (
 // GiveUp lets a node that is behind do without a friend that it waits for, in this catch-up.
 func (g *Guard) GiveUp(now time.Duration, name identity.Name) error {
 	f := g.roster.friend(name)
+	if f != nil && g.phase == starting && g.needsAWitness() {
+		g.giveUpWitness(now, f)
+		return nil
+	}
 	if f == nil || !g.awaits(f) && !f.givenUp {
 		return fmt.Errorf("%w: %s", mail.ErrNotAwaited, name)
 	}

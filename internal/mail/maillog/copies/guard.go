@@ -66,6 +66,8 @@ type Guard struct {
 	holdCause string        // why the log counts as closed, although records may be appended
 	unproven  bool          // the disk may be another node's; see unproven.go
 
+	noWitnesses []identity.Name // friends given up at a first start; see witness.go
+
 	sign     sign
 	catchUp  *catchUp // while behind, once the disk has been read
 	caughtUp bool     // in this boot
@@ -175,9 +177,6 @@ func (g *Guard) Advance(now time.Duration) {
 	}
 	g.copier.watchTold()
 }
-
-// needsAWitness reports whether a first start may be that of an image, and no friend has had its say on that.
-func (g *Guard) needsAWitness() bool { return g.state.Began(local.MayHaveRun) && !g.friends.Heard() }
 
 // opensAt is when a start ends, if no further friend is heard.
 func (g *Guard) opensAt() time.Duration {
