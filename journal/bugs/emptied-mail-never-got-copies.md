@@ -11,3 +11,13 @@
 **Test.** Those of `conversation/freed_test.go`, and `TestAPatientNoteWaitsForAFriendsWord`.
 
 **Cost and what is left.** After the upgrade a page sends friends up to 8 MiB, once. Mail that a page showed and a program freed is now copied too. `covered` does not count notes that are not written yet.
+
+## A person's emptied mail filled a friend
+
+**Found by** a tester (a model): `persons_emptied_mail_fills_a_friend_after_a_restart_alone`. After a restart alone, her copies took all the friend's room. New mail stalled or had one copy, which a lost disk then took.
+
+**Cause.** A person's notes were rebuilt field by field, without the flag that has them wait for a friend's word on its room.
+
+**Fix.** Only the key and the data are changed. No other code rebuilds a note on its way to the log.
+
+**Test.** `TestAPersonsNoteAsksForRoomLikeTheOwners`.

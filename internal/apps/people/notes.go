@@ -31,6 +31,12 @@ func (l label) encode() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(l.tray)), uint64(l.key))
 }
 
+// on returns a person's note as the node stores it.
+func (l label) on(note mail.Note) mail.Note {
+	note.Key, note.Data = l.stored(), append(l.encode(), note.Data...)
+	return note
+}
+
 func labelOf(note mail.Note) label {
 	r := wire.NewReader(note.Data)
 	return label{mail.Tray(r.Uint64()), mail.NoteKey(r.Uint64())}
@@ -130,7 +136,7 @@ func (s *Notes) Change(n *node.Node, now time.Duration, tray mail.Tray, drop []m
 			continue
 		}
 		s.labels[l.stored()] = l
-		labelled = append(labelled, mail.Note{Key: l.stored(), Data: append(l.encode(), note.Data...), Spare: note.Spare})
+		labelled = append(labelled, l.on(note))
 	}
 	s.Changed()
 	n.ChangeNotes(now, s.Stored(tray, drop), labelled, func(err error) { done(cmp.Or(err, refusal)) })
