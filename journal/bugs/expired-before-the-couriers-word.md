@@ -19,3 +19,15 @@ Shrunk, each settles within 6 s of its courier's return.
 - the ends never meet, and one courier brings the refusal while another has the receipt;
 - the destination is short of room for verdicts, or 10,000 letters have followed;
 - the letter went directly, and only a friend that is newer than the image has its entry.
+
+## A letter waited for a courier that never had it
+
+**Found by** a tester: `failed_letter_waits_for_a_courier_that_never_had_it`. A neighbour took one letter and went off. The next stayed `unconfirmed`, and named the neighbour as its courier.
+
+**Cause.** The sender waited for every courier with any pouch for that name.
+
+**Fix.** Before a pouch goes to a courier, its highest number is stored with that courier. A later letter neither waits for it nor names it. The number that the courier has confirmed would not do: it may have a newer pouch whose answer was lost.
+
+**Test.** `TestAFailedLetterWaitsForNoCourierThatNeverHadIt`.
+
+**Left.** Letters still wait for each courier that 9ca07a8 recorded, or whose record a lost disk may have taken.

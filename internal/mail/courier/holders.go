@@ -19,7 +19,11 @@ type holder struct {
 	keys identity.Generation
 	// upTo is the highest number in the pouch that it has synced. It is none while that is not known, or the pouch is void.
 	upTo mark.Mark
+	// most is the highest number in any pouch that may have gone to it. It is none if that is not known.
+	most mark.Mark
 }
+
+func (h holder) mayHaveHad(m *outbox.Letter) bool { return h.most.None() || !h.most.Less(m.Number()) }
 
 // custody is what is stored of an errand.
 type custody struct {
@@ -38,19 +42,21 @@ func (c *custody) find(courier identity.Name) (i int, found bool) {
 	return slices.BinarySearchFunc(c.holders, courier, func(h holder, name identity.Name) int { return cmp.Compare(h.name, name) })
 }
 
-// holder adds the courier if it is new.
-func (s *sender) holder(e *errand, courier identity.Name) *holder {
+// holder is for a courier that may have a pouch, and adds it if it is new.
+func (s *sender) holder(e *errand, courier identity.Name, p *pouch) *holder {
 	i, found := e.find(courier)
-	if fresh := (holder{name: courier, keys: s.Self.Notices.Generation(courier)}); !found {
+	if fresh := (holder{name: courier, keys: s.Self.Notices.Generation(courier), most: p.upTo}); !found {
 		e.holders = slices.Insert(e.holders, i, fresh)
 	} else if e.holders[i].keys != fresh.keys {
 		e.holders[i] = fresh
+	} else if h := &e.holders[i]; !h.most.None() {
+		h.most = mark.Max(h.most, p.upTo)
 	}
 	return &e.holders[i]
 }
 
-func (s *sender) noteHolder(now time.Duration, e *errand, courier identity.Name, upTo mark.Mark) {
-	if h := s.holder(e, courier); h.upTo != upTo {
+func (s *sender) noteHolder(now time.Duration, e *errand, courier identity.Name, p *pouch, upTo mark.Mark) {
+	if h := s.holder(e, courier, p); h.upTo != upTo {
 		h.upTo = upTo
 		s.storeHolders(now, e, maillog.Small)
 	}
@@ -71,11 +77,11 @@ func (s *sender) void(now time.Duration, e *errand) {
 	s.withdrawVoid(now, e)
 }
 
-// Recall leaves the pouches alone while they carry a letter that can still arrive. It waits for no courier that has left the
-// settings, or has been silent for as long as it keeps anything.
+// Recall leaves the pouches alone while they carry a letter that can still arrive. It waits for no courier that never had the
+// letter, has left the settings, or has been silent for as long as it keeps anything.
 func (s *sender) Recall(now time.Duration, m *outbox.Letter) (done bool) {
 	e := s.errands[m.To()]
-	if !slices.ContainsFunc(e.holders, func(h holder) bool { return s.mayCarry(h.name) }) {
+	if !slices.ContainsFunc(e.holders, func(h holder) bool { return s.mayCarry(h.name) && h.mayHaveHad(m) }) {
 		return true
 	}
 	underWay := func(other *outbox.Letter) bool { return other.Pending() && s.Stage(other) == outbox.Carried }
@@ -112,6 +118,7 @@ func (s *sender) storeHolders(now time.Duration, e *errand, need maillog.Need) (
 	data := e.blind.Append(wire.AppendBytes([]byte{kindHolders}, e.to))
 	for _, h := range e.holders {
 		data = binary.AppendUvarint(h.upTo.Append(wire.AppendBytes(data, h.name), mark.Mark{}), uint64(h.keys))
+		data = h.most.Append(data, mark.Mark{})
 	}
 	if stored = s.log.Room(need, len(data)); stored {
 		s.setRecord(e, s.log.Append(now, data))
@@ -133,7 +140,7 @@ func (s *sender) openHolders(record maillog.Record) {
 	for e.blind, e.holders = mark.ReadTerm(r), nil; r.Len() > 0; {
 		h := holder{name: identity.ReadName(r), upTo: mark.Read(r, mark.Mark{})}
 		if h.keys = s.Self.Notices.Generation(h.name); record.Data[0] == kindHolders {
-			h.keys = identity.Generation(r.Uvarint())
+			h.keys, h.most = identity.Generation(r.Uvarint()), mark.Read(r, mark.Mark{})
 		}
 		e.holders = append(e.holders, h)
 	}

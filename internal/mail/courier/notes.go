@@ -52,7 +52,7 @@ func (s *sender) Carriage(m *outbox.Letter) *mail.Carriage {
 	}
 	e, c := s.errands[m.To()], &mail.Carriage{}
 	for _, h := range e.holders {
-		if s.Stage(m) == outbox.Carried && s.hasKeys(h) && (m.Pending() && s.hatch.ForCurrentKeys(m) && !h.upTo.Less(m.Number()) || !m.Pending() && h.upTo.None()) {
+		if s.Stage(m) == outbox.Carried && s.hasKeys(h) && (m.Pending() && s.hatch.ForCurrentKeys(m) && !h.upTo.Less(m.Number()) || !m.Pending() && h.upTo.None() && h.mayHaveHad(m)) {
 			c.Couriers = append(c.Couriers, h.name)
 		}
 	}
@@ -150,7 +150,13 @@ func (s *sender) open(now time.Duration) {
 	}
 	s.replayed = nil
 	for _, to := range slices.Sorted(maps.Keys(s.errands)) {
-		s.withdrawVoid(now, s.errands[to])
+		e := s.errands[to]
+		if slices.ContainsFunc(e.letters, s.hatch.MayLackNotes) { // nor is it known who has had it
+			for i := range e.holders {
+				e.holders[i].most = mark.Mark{}
+			}
+		}
+		s.withdrawVoid(now, e)
 	}
 }
 
