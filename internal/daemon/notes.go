@@ -47,6 +47,10 @@ func (d desk) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
 	})
 }
 
+func (d desk) Purge() error {
+	return d.change(func(now time.Duration, done func(error)) { d.node.Purge(now, done) })
+}
+
 func (d *daemon) Term() (term string, err error) {
 	err = d.read(func(now time.Duration) error { term, err = d.node.Term(now); return err })
 	return term, err

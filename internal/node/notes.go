@@ -27,5 +27,8 @@ func (n *Node) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.No
 	n.mail.ChangeNotes(now, drop, add, done)
 }
 
+// Purge has what has been freed or dropped taken off the disk. It calls done exactly once, when no restart would forget that.
+func (n *Node) Purge(now time.Duration, done func(error)) { n.mail.Purge(now, done) }
+
 // Term names the time since the node last caught up.
 func (n *Node) Term(now time.Duration) (string, error) { return n.mail.Term(now) }

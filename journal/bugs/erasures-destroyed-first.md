@@ -10,4 +10,4 @@
 
 **Test.** `TestAnErasureThatIsRefusedHalfWayLeavesTheCopies`, `TestARemovedPersonsBookStaysErased` and `TestAStartErasesWhatARemovedPersonLeft`.
 
-**Cost and what is left.** An erasure that fails half way is cut off, and must be repeated. A removed person's messages stay in the log until a trim (`removed_persons_mail_stays_on_the_disk`): that needs a forced trim, and a store that ends its segment.
+**Cost and what is left.** An erasure that fails half way is cut off, and must be repeated. Her messages in the log are [a bug of their own](erased-mail-stayed-on-the-disk.md).

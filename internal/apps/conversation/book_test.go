@@ -27,6 +27,7 @@ type fake struct {
 	notes    []mail.Note
 	noteErr  error
 	catchUps int
+	purges   int
 	noteRoom int // in bytes, or 0 for no limit
 	err      error
 	looks    int

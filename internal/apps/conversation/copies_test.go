@@ -44,6 +44,27 @@ func (f *fake) ChangeNotes(drop []mail.NoteKey, add []mail.Note) (refusal error)
 	return refusal
 }
 
+func (f *fake) Purge() error {
+	f.purges++
+	return f.noteErr
+}
+
+func TestEachErasureHasTheLogPurged(t *testing.T) {
+	for name, erase := range map[string]func(*Book) error{
+		"all": (*Book).Erase, "read": (*Book).EraseRead, "one": func(b *Book) error { return b.Remove("b") },
+	} {
+		b, f := newBook(t)
+		check(t, b.Begin())
+		check(t, say(b, "secret"))
+		f.outcomes["secret"] = mail.Outcome{State: mail.Delivered}
+		catchUp(t, b)
+		before := f.purges
+		if check(t, erase(b)); before != 0 || f.purges != 1 {
+			t.Errorf("%s: %d purges before it, and %d after", name, before, f.purges)
+		}
+	}
+}
+
 func (f *fake) noteBytes() (size int) {
 	for _, note := range f.notes {
 		size += len(note.Data)

@@ -53,7 +53,7 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 	if errors.Join(b.putOff(refused), b.oweErasure(with)) != nil {
 		return context.Canceled
 	}
-	if b.mailbox.ChangeNotes(append(keys, outdated...), nil) != nil && len(keys) > 0 { // outdated ones only take room
+	if errors.Join(b.mailbox.ChangeNotes(append(keys, outdated...), nil), b.mailbox.Purge()) != nil && len(keys) > 0 { // outdated ones only take room
 		return context.Canceled
 	}
 	return nil

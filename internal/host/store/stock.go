@@ -79,6 +79,29 @@ func (s *stock) put(segment string) error {
 	return err
 }
 
+// scrub overwrites what dead segments have brought with them, and empties a file if that fails. It writes noise, since
+// zeros hold no blocks on a disk that compresses.
+func (s *stock) scrub() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, b := range slices.Backward(s.blanks) {
+		file, err := s.files.open(b.path, 0)
+		if err == nil {
+			if !file.endsAt(0) {
+				noise := make([]byte, b.size)
+				rand.Read(noise)
+				err = errors.Join(file.Truncate(b.size), writeAndSync(file, noise))
+			}
+			file.Close()
+		}
+		if err != nil {
+			if s.files.release(s.remove(i), 0); exists(b.path) {
+				s.add(b.path)
+			}
+		}
+	}
+}
+
 var errNoBlank = errors.New("the stock has no such file")
 
 // take makes a segment of a file that has so many bytes, all zeros, unless only so many files are left.

@@ -22,6 +22,10 @@ func (s *Store) write(l log, w disk.Write) (after log, dead []segment, err error
 	if err != nil {
 		return l, nil, err
 	}
+	if w.Purge {
+		s.space.sweep() // what it cannot remove, it tries again
+		s.space.stock.scrub()
+	}
 	err = s.space.with(need, func() (err error) {
 		after, dead, err = s.try(l, w)
 		return err
@@ -72,7 +76,7 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 		after = emptyLog(l.name, l.generation+1)
 		return after, l.allSegments(), s.heads.put(after.head(), true)
 	}
-	appended, err := s.append(l, w.Append)
+	appended, err := s.append(l, w.Append, w.Purge)
 	if err != nil {
 		return l, nil, err
 	}
@@ -97,13 +101,14 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	return appended, nil, nil
 }
 
-// append fills segments one after the other, and syncs each before it begins the next.
-func (s *Store) append(before log, records [][]byte) (log, error) {
+// append fills segments one after the other, and syncs each before it begins the next. Records that must lie apart
+// from the earlier ones begin one.
+func (s *Store) append(before log, records [][]byte, apart bool) (log, error) {
 	l := before
 	for len(records) > 0 {
 		var err error
 		n := s.taken(l, records)
-		if n == 0 || !l.hasTail() {
+		if n == 0 || !l.hasTail() || apart && l.next == before.next {
 			l, err = s.beginSegment(l, records[0])
 			n = max(1, s.taken(l, records))
 		}

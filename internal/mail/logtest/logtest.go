@@ -100,6 +100,17 @@ func (w *World) Boot(m *disk.Memory, origin disk.Origin) {
 	}
 }
 
+// Blackout loses the writes and frames that are under way, and restarts the friends. Boot must follow.
+func (w *World) Blackout() {
+	none := func(int) int { return 0 }
+	w.events = nil
+	w.Own.Crash(none)
+	for _, n := range w.Friends {
+		n.Crash(none)
+		n.Restart()
+	}
+}
+
 // Wait lets time pass.
 func (w *World) Wait(d time.Duration) {
 	for end := w.Now + d; ; {

@@ -53,6 +53,16 @@ func (b *Box) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.Not
 	}
 }
 
+// Purge has the mail that has been freed, and the notes that have been dropped, taken off the disk. It calls done exactly
+// once, when no restart would forget that.
+func (b *Box) Purge(now time.Duration, done func(error)) {
+	if b.wake(); b.annex == nil {
+		done(b.log.Closed(now))
+	} else {
+		b.annex.Purge(now, done)
+	}
+}
+
 // Term names the time since the log last caught up. No disk was lost between two calls that give the same.
 func (b *Box) Term(now time.Duration) (string, error) {
 	if b.annex == nil {

@@ -99,6 +99,8 @@ func (p People) Left(now time.Duration) (trays []mail.Tray, _ error) {
 	return trays, err
 }
 
+func (p People) hasLeft(tray mail.Tray) bool { return slices.Contains(p.box.left, tray) }
+
 // lastPassedOn is the latest start of a tenancy that followed another, or 0.
 func (p People) lastPassedOn(now time.Duration) (at time.Duration) {
 	notes, _ := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
@@ -145,8 +147,8 @@ func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 	}
 }
 
-// Remove frees her name and then her inbox, and drops those notes. It calls done once, when that has its copies.
-// A refusal changes nothing.
+// Remove frees her name and then her inbox, drops those notes, and has the log purged. It calls done once, when that has
+// its copies. A refusal changes nothing.
 func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKey, done func(error)) {
 	before, err := p.under(now, person.Name)
 	if err == nil && p.box.log.Failing() {
@@ -157,6 +159,8 @@ func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKe
 		return
 	}
 	both := mail.AfterBoth(done)
+	p.box.left = append(p.box.left, person.Tray)
+	p.box.log.Purge(now)                              // first, so that no crash keeps the removal without it
 	p.box.ChangeNotes(now, drop, nil, func(error) {}) // any that a full disk leaves only take room
 	p.box.ChangeNotes(now, nil, tenancy{Person: mail.Person{Name: person.Name}, left: append(before.left, person.Tray)}.note(), both)
 	p.box.inbox.Free(now, p.box.inbox.Entries(person.Tray), both)

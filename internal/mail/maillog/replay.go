@@ -39,6 +39,7 @@ func (l *Log) replayNext(r *replay, yield func(Record) bool) bool {
 		if r.seen.add(record.Mark) {
 			l.trimmer.doubles[record.Mark] = b
 		}
+		l.trimmer.replayPurge(record)
 		record.Unsafe = l.Past.Unsafe.Has(record.Mark)
 		if record.Data[0] >= FirstKind && !yield(record) {
 			return false

@@ -34,6 +34,8 @@ const (
 	KindTick      = iota          // lets a batch have only its header; in a trim it goes on with a span
 	KindBoot                      // a boot's first record in a term: the boot before it
 	KindWitnessed                 // a place; see Log.Witnessed
+	KindPurge                     // see Log.Purge
+	KindPurged                    // the purges before it are done
 	KindLater     = FirstKind - 1 // begins a batch of imported records
 
 	// FirstKind is the lowest kind that is free for the log's users.

@@ -16,6 +16,7 @@ import (
 type Disk struct {
 	State     State
 	Restate   bool          // set by whoever changes that
+	Purge     bool          // for the next write, and no retry of it; see [disk.Write]
 	Boots     past.Lineage  // of the present term
 	Filling   *batch.Batch  // the last batch, while it can take more records
 	FillUntil time.Duration // that batch alone is no cause for a write before this
@@ -158,6 +159,7 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 		b := d.unwritten[len(c.batches)]
 		c.batches, change.Append, size = append(c.batches, b), append(change.Append, encodeOnDisk(kind, b.Run, b.Body)), size+b.Size
 	}
+	change.Purge, d.Purge = d.Purge, false
 	d.inFlight, d.Filling, d.dropBelow, d.droppedAlone = c, nil, 0, false
 	d.host.Commit(disk.Own, change)
 	return d.noteAt
