@@ -23,6 +23,9 @@ import (
 // its size, and anyone may send one.
 const maxUnfinished = 256 << 10
 
+// freeHandshake bytes of a TLS handshake are not counted among those. A browser sends about half as many.
+const freeHandshake = 4 << 10
+
 // requestGrace is ample for a client that has connected to send its request.
 const requestGrace = time.Second
 
@@ -106,7 +109,7 @@ type conn struct {
 	grant      *access.Grant // during a limited token's call
 	since      time.Time     // when it began to rest
 	closed     bool
-	read       int // bytes since it began to rest
+	read       int // bytes since it began to rest, less those that are free
 	unfinished int // the part of those that is counted in all.unfinished
 }
 
@@ -228,7 +231,7 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) readCounted(p []byte) (int, error) {
 	all := c.all
 	all.mu.Lock()
-	if c.place != nil {
+	if c.place != nil && c.read > 0 {
 		all.unfinished += c.read - c.unfinished
 		c.unfinished = c.read
 	}

@@ -50,8 +50,25 @@ func (c *eitherConn) spoken() net.Conn {
 func secured(c net.Conn, config *tls.Config) *tls.Conn {
 	if counted, ok := c.(*conn); ok {
 		counted.begun = true // under TLS, a header's end cannot be seen
+		counted.all.mu.Lock()
+		counted.read = -freeHandshake
+		counted.all.mu.Unlock()
 	}
 	return tls.Server(c, config)
+}
+
+// tlsWith has a connection begin its count anew after the handshake, which is no part of a header.
+func tlsWith(certificate *tls.Certificate) *tls.Config {
+	certificates := []tls.Certificate{*certificate}
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		counted, ok := hello.Conn.(*conn)
+		return &tls.Config{Certificates: certificates, VerifyConnection: func(tls.ConnectionState) error {
+			if ok {
+				counted.rest()
+			}
+			return nil
+		}}, nil
+	}}
 }
 
 // peek gives 0 for a connection that has ended, as the next read finds.

@@ -17,14 +17,14 @@ func (s *Server) ForWiFi(ctx context.Context, certificate *tls.Certificate) *Ser
 	wifi := newServer(ctx, s.wifiHandler, log.New(withoutHandshakes{s.ErrorLog}, "", 0))
 	wifi.connections.halved = true
 	if certificate != nil {
-		wifi.tls = &tls.Config{Certificates: []tls.Certificate{*certificate}}
+		wifi.tls = tlsWith(certificate)
 	}
 	return wifi
 }
 
 // OfferTLS has a server without TLS speak it with those clients that ask for it.
 func (s *Server) OfferTLS(certificate *tls.Certificate) {
-	s.tls, s.alsoPlain = &tls.Config{Certificates: []tls.Certificate{*certificate}}, true
+	s.tls, s.alsoPlain = tlsWith(certificate), true
 }
 
 // withoutHandshakes keeps failed handshakes out of a log, since anyone on the Wi-Fi can cause them.
