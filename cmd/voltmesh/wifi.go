@@ -46,6 +46,9 @@ func wifiOnCommand() *cobra.Command {
 		if wifi.Certificate == "" {
 			note("%s Programs that use http:// show their tokens and mail to the Wi-Fi.", ownCertificateNote)
 		}
+		if host, _, _ := net.SplitHostPort(wifi.Address); host == "" || net.ParseIP(host).IsUnspecified() {
+			note("It answers only the house's network. For another, give this machine's address there with --address.")
+		}
 		note(`For a link that opens the page on a phone, run "voltmesh token add LABEL --can %s".`, pageRights)
 		return say("%s", strings.Join(wifiURLs(dir, wifi), "\n"))
 	})

@@ -13,3 +13,11 @@
 - **Cause.** A handshake's bytes counted as an unfinished header, and all links now use TLS.
 - **Fix.** A handshake's first 4 KiB are free, and the count begins anew after it. The allowance alone would have let a short greeting leave the rest to a header, which takes 20 times its size.
 - **Test.** `TestAHandshakeIsNoUnfinishedHeader`.
+
+## After the fix, the Wi-Fi hung up on its own subnet
+
+- **Found by** a tester: wifi_hangs_up_on_its_own_subnet. A phone on 100.64.1.0/24 was refused, and `wifi on` printed 127.0.0.1.
+- **Cause.** Only private IPv4 addresses counted as the house.
+- **Fix.** So does the subnet of the address that was called, unless the machine also has a private IPv4 address: a router's outside looks just the same. `wifi on` says whom it answers.
+- **Test.** `TestTheOwnSubnetIsTheHouseExceptOutsideARouter`.
+- **Cost.** A server with only a public address answers its subnet. A machine with both kinds must name the address. `--address 0.0.0.0:7119` is saved exactly as the default is, so it too answers only the house.

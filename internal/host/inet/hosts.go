@@ -28,7 +28,7 @@ func HostsForPhones(host string) []string {
 	hosts, _ := HostsOf(host)
 	hosts = append(hosts[:1], slices.DeleteFunc(hosts[1:], func(host string) bool {
 		ip := netip.MustParseAddr(host)
-		return !inHouse(ip, ip)
+		return !inHouse(ip, ip, net.InterfaceAddrs)
 	})...)
 	return hosts[min(1, len(hosts)-1):]
 }

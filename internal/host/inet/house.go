@@ -18,7 +18,7 @@ type houseListener struct{ net.Listener }
 func (l houseListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
-		if err != nil || inHouse(ipOf(conn.LocalAddr()), ipOf(conn.RemoteAddr())) {
+		if err != nil || inHouse(ipOf(conn.LocalAddr()), ipOf(conn.RemoteAddr()), net.InterfaceAddrs) {
 			return conn, err
 		}
 		conn.Close()
@@ -27,7 +27,22 @@ func (l houseListener) Accept() (net.Conn, error) {
 
 func ipOf(address net.Addr) netip.Addr { return address.(*net.TCPAddr).AddrPort().Addr().Unmap() }
 
-// inHouse takes an IPv6 caller on the node's own network too, since houses have global addresses there.
-func inHouse(own, caller netip.Addr) bool {
-	return !caller.IsGlobalUnicast() || caller.IsPrivate() || caller.Is6() && netip.PrefixFrom(own, 64).Contains(caller)
+// inHouse takes a caller on the node's own network too, since not every house has private addresses. But beside a
+// private IPv4 network, another is taken for a router's outside.
+func inHouse(own, caller netip.Addr, networks func() ([]net.Addr, error)) (near bool) {
+	if !caller.IsGlobalUnicast() || caller.IsPrivate() {
+		return true
+	} else if caller.Is6() {
+		return netip.PrefixFrom(own, 64).Contains(caller)
+	}
+	all, _ := networks() // with none known, it is outside
+	for _, address := range all {
+		if network, ok := address.(*net.IPNet); ok && network.IP.To4() != nil {
+			if network.IP.IsPrivate() {
+				return false
+			}
+			near = near || network.IP.Equal(own.AsSlice()) && network.Contains(caller.AsSlice())
+		}
+	}
+	return near
 }

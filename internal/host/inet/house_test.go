@@ -2,6 +2,7 @@ package inet
 
 import (
 	"net"
+	"net/netip"
 	"testing"
 )
 
@@ -37,6 +38,29 @@ func TestOnlyTheHouseIsAnsweredUnlessAnAddressIsNamed(t *testing.T) {
 			if got, _ := ForHouse(&queue{address: address, callers: append(outside, inside)}).Accept(); got.(caller).from != want {
 				t.Errorf("on %s, it answered %s before %s", address, got.(caller).from, want)
 			}
+		}
+	}
+}
+
+func TestTheOwnSubnetIsTheHouseExceptOutsideARouter(t *testing.T) {
+	for _, c := range []struct {
+		other, caller string
+		want          bool
+	}{
+		{"127.0.0.1", "100.64.1.50", true},
+		{"fd00::1", "100.64.1.50", true},
+		{"127.0.0.1", "100.64.2.50", false},
+		{"203.0.113.1", "203.0.113.9", false},
+		{"192.168.1.1", "100.64.1.50", false},
+	} {
+		networks := func() (all []net.Addr, _ error) {
+			for _, ip := range []string{"100.64.1.2", c.other} {
+				all = append(all, &net.IPNet{IP: net.ParseIP(ip), Mask: net.CIDRMask(24, 32)})
+			}
+			return all, nil
+		}
+		if inHouse(netip.MustParseAddr("100.64.1.2"), netip.MustParseAddr(c.caller), networks) != c.want {
+			t.Errorf("%+v", c)
 		}
 	}
 }
