@@ -12,11 +12,12 @@ import (
 	"net/http"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/host/folder"
 )
 
-// openClient sends the owner's token only on connections whose other end has shown that it knows it.
+// openClient sends the folder's token only on connections whose other end has shown that it knows it.
 func openClient(dir string) (*client.Client, error) {
 	address, token, err := folder.Access(dir)
 	c := client.New(address, token)
@@ -42,11 +43,12 @@ func openClient(dir string) (*client.Client, error) {
 	return c, err
 }
 
-var errNoProof = errors.New("what answers there does not show that it is this node: stop the program that has its port, or restart the node")
+var errNoProof = errors.New("what answers there does not show that it is this node, so it was not given the token. " +
+	"A node of an earlier release cannot: upgrade and restart it, or run the command in its own folder. If another program has the port, stop that")
 
 func challenge(conn net.Conn, address, token string) (closing bool, _ error) {
-	nonce := rand.Text()
-	fmt.Fprintf(conn, "GET /healthz?challenge=%s HTTP/1.1\r\nHost: %s\r\n\r\n", nonce, address) // if that fails, so does the read
+	nonce, digest := rand.Text(), access.DigestOf(token)
+	fmt.Fprintf(conn, "GET /healthz?challenge=%s&for=%016x HTTP/1.1\r\nHost: %s\r\n\r\n", nonce, digest.Pass(), address) // if that fails, so does the read
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, 16<<10)), nil)
 	if err != nil {
 		return true, err
@@ -60,7 +62,7 @@ func challenge(conn net.Conn, address, token string) (closing bool, _ error) {
 		err = refusal
 	case json.Unmarshal(body, &answer) != nil || answer.Proof == "":
 		err = errNoProof
-	case answer.Proof != api.Proof(token, nonce):
+	case answer.Proof != api.Proof(token, nonce) && answer.Proof != api.LimitedProof(digest, nonce):
 		err = &client.Error{StatusCode: http.StatusUnauthorized, Code: "unauthorized", Message: "the node there does not have this folder's api.token: if you changed that, restart it"}
 	}
 	return response.Close, err

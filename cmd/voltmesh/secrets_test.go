@@ -28,8 +28,11 @@ func TestACommandGivesTheTokenToNoOtherProgramOnThePort(t *testing.T) {
 	eventually(t, "its files", func() bool { return !folder.RunByEarlierRelease(m.dir) })
 	m.refuses("does not show", "status")
 	m.kill()
-	if m.refuses("not running", "status"); heard.String() == "" || strings.Contains(heard.String(), token) {
+	if m.refuses("upgrade and restart it", "status"); heard.String() == "" || strings.Contains(heard.String(), token) {
 		t.Errorf("the other program heard %q", heard)
+	}
+	if _, said, _ := m.try("", "status"); strings.Contains(said, "not running") {
+		t.Errorf("that may be a tunnel to an earlier release, but it says %q", said)
 	}
 }
 

@@ -46,6 +46,18 @@ func (g *Grants) Find(secret string) *Grant {
 	return g.byDigest[digest]
 }
 
+// With returns the grant that has a pass, or nil.
+func (g *Grants) With(pass Pass) *Grant {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for digest, grant := range g.byDigest {
+		if digest.Pass() == pass {
+			return grant
+		}
+	}
+	return nil
+}
+
 // Interrupt ends the calls that a person's tokens have under way. The tokens stay.
 func (g *Grants) Interrupt(person string) {
 	g.mu.Lock()

@@ -59,7 +59,7 @@ func (s *server) grantOf(r *http.Request) (*access.Grant, error) {
 // authenticate gives a request its caller, and a context that ends if the token is revoked.
 func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if page.Serve(w, r) || !onWiFi && s.prove(w, r) {
+		if page.Serve(w, r) || s.prove(w, r, onWiFi) {
 			return
 		}
 		grant, unsure := s.grantOf(r)

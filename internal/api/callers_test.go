@@ -24,6 +24,8 @@ func (f *fake) Grant(secret string) (*access.Grant, error) {
 	return grants.Find(secret), nil
 }
 
+func (f *fake) GrantWith(access.Pass) (*access.Grant, error) { return nil, nil }
+
 // granting is a node with a token for every set of rights. Each one's secret is its list of rights.
 type granting struct {
 	*fake

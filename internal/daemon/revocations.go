@@ -38,7 +38,15 @@ func (d *daemon) Grant(secret string) (*access.Grant, error) {
 		})
 		grant = d.passes.grants.Find(secret)
 	}
-	if grant == nil && d.passes.tokens.Load().Failure != nil && !d.passes.register.Revoked(access.DigestOf(secret).Pass()) {
+	return d.passes.unlessUnread(grant, access.DigestOf(secret).Pass())
+}
+
+func (d *daemon) GrantWith(pass access.Pass) (*access.Grant, error) {
+	return d.passes.unlessUnread(d.passes.grants.With(pass), pass)
+}
+
+func (p *passes) unlessUnread(grant *access.Grant, pass access.Pass) (*access.Grant, error) {
+	if grant == nil && p.tokens.Load().Failure != nil && !p.register.Revoked(pass) {
 		return nil, access.ErrUnread
 	}
 	return grant, nil
