@@ -6,3 +6,10 @@
 - **Fix.** One function, `follow`, holds each talk against the friend list, the link and the notices. A removal before the welcome has arrived cancels it and says no. A card that comes by invitation only adds addresses. A talk remembers that any letter may have arrived, and a no ends whichever invitation waits.
 - **Test.** `TestAFriendThatIsRemovedBeforeItsWelcomeKeepsNoCard`, `TestSwappingCardsEndsAnInvitation`, `TestAnInvitationTakesNoAddressFromAFriend`, `TestAnInvitationEndsWithItsKeys`, `TestAWithdrawalCountsHoweverOftenTheInvitationWasRepeated`.
 - **Cost.** An invitation ends too if its sender hears only later of keys that were replaced before it. To say no at every removal was not taken: removing a friend and adding it again would empty the other's list.
+
+## After the fix, an early link voided the welcome
+
+- **Found by** a tester: early_link_voids_the_welcome. Friends that had moved said `friends`, but the accepter lacked the new address.
+- **Cause.** The inviter's dial came before its welcome. The link ended the talk, and an ended talk took no card.
+- **Fix.** A talk that a link ends still takes the card that answers its owner's word, unless the friend is removed or loses its keys first. An acceptance that is owed goes out before a link ends the talk.
+- **Test.** `TestACardCountsThoughALinkCameBeforeIt`.

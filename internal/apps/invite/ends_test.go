@@ -210,3 +210,26 @@ func TestAYesWhoseSaveFailedIsTakenOutOfTheFile(t *testing.T) {
 	a.restart()
 	a.expect(t, "", 0)
 }
+
+func TestACardCountsThoughALinkCameBeforeIt(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		a, b := asked(Life)
+		b.Accept("a", somewhere)
+		for h, other := range map[*home]*home{a: b, b: a} {
+			h.Befriend(identity.Card{Membership: other.Self})
+			h.linked = true
+			h.Tend()
+			h.expect(t, client.InvitationFriends, 1)
+		}
+		cards := 2
+		if removed {
+			b.RemoveFriend("a")
+			cards = 0
+		}
+		settle(a, b)
+		a.expect(t, client.InvitationFriends, 2)
+		if len(b.added) != cards {
+			t.Errorf("b took %d cards, want %d", len(b.added), cards)
+		}
+	}
+}

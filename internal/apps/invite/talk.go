@@ -91,6 +91,7 @@ type talk struct {
 
 	Keys     identity.Generation // the first that had not lost the name, so far
 	Apart    bool                // there has been no link at some time while the talk was open
+	Early    bool                // a link ended it while this owner's word stood, and their card may still come
 	Removals int                 // of the name, so far
 	Listed   bool                // the name has been on the friend list while this owner's word stood
 	Adds     bool                // it was not there when its card came
@@ -114,7 +115,7 @@ func (t *talk) enter(s stage, now time.Time, life time.Duration) {
 
 func (t *talk) end(s stage, now time.Time) {
 	t.enter(s, now, Life)
-	t.Card, t.Owed = "", ""
+	t.Card, t.Owed, t.Early = "", "", false
 }
 
 func (t *talk) owe(say string) { t.Owed, t.Key = say, rand.Text() }
@@ -169,9 +170,10 @@ func (t *talk) follow(now time.Time, f facts) {
 		if t.end(void, now); spoke {
 			t.owe(sayNo)
 		}
-	case t.open() && t.Stage != agreed && f.linked && (t.Apart || now.Sub(t.Since) > deadLink): // they have swapped cards
+	case t.open() && t.Stage != agreed && t.Owed != sayAccept && f.linked && (t.Apart || now.Sub(t.Since) > deadLink): // each has a card, if only an old one
+		spoke := t.willing()
 		t.end(friends, now)
-		t.Sent = ""
+		t.Sent, t.Early = "", spoke
 	case t.Stage == friends && t.Owed == "" && (f.linked || f.sent == mail.Delivered):
 		t.Sent, t.Adds = "", t.Adds && !f.linked
 	}
@@ -179,6 +181,7 @@ func (t *talk) follow(now time.Time, f facts) {
 		t.Listed = f.listed
 	}
 	t.Listed = t.Listed && f.listed
+	t.Early = t.Early && t.Stage == friends && !removed && t.Keys >= f.keys
 	t.Removals, t.Keys, t.Apart = f.removals, max(t.Keys, f.keys), t.open() && (t.Apart || !f.linked)
 }
 
@@ -194,7 +197,7 @@ func (t *talk) hear(now time.Time, l letter, m mail.Message) {
 		}
 		t.hearInvitation(now, l, min(time.Duration(l.ForS)*time.Second, Life)-age)
 	case sayAccept, sayWelcome:
-		if toMine && t.willing() {
+		if toMine && (t.willing() || t.Early) {
 			t.Stage, t.Theirs, t.Card, t.Owed = agreed, l.Mine, l.Card, ""
 			t.Adds = t.Adds || !t.Listed
 			if l.Say == sayAccept {
