@@ -13,3 +13,11 @@
 - **Cause.** The inviter's dial came before its welcome. The link ended the talk, and an ended talk took no card.
 - **Fix.** A talk that a link ends still takes the card that answers its owner's word, unless the friend is removed or loses its keys first. An acceptance that is owed goes out before a link ends the talk.
 - **Test.** `TestACardCountsThoughALinkCameBeforeIt`.
+
+## After the fix, an invitation dropped a friend's new address
+
+- **Found by** a tester: invitation_drops_a_friends_new_address. Both said `friends`, with no link.
+- **Cause.** Eight stale addresses left no room for the live one.
+- **Fix.** When they do not all fit, the earliest on the list give way to the card's. Radios never do.
+- **Test.** `TestTheOldestAddressGivesWayToThatOfAnInvitation`.
+- **Cost.** On a full list, an address that the owner typed can go.

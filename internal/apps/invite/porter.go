@@ -33,7 +33,7 @@ type Node interface {
 	Cancel(id string) (mail.Outcome, error)
 	// Friends says of each whether its link is up.
 	Friends() map[identity.Name]bool
-	// Befriend leaves a friend the addresses that it has.
+	// Befriend leaves a friend the addresses that it has, if they fit beside the card's.
 	Befriend(identity.Card) error
 	RemoveFriend(identity.Name) error
 	// Removals counts those of each name, also while the node was stopped.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/voltmesh/internal/host/serial"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -150,16 +151,25 @@ func AddFriend(dir string, card identity.Card, rates Rates) (Friend, error) {
 	return addFriend(dir, card, rates, func(old, given string) string { return cmp.Or(given, old) })
 }
 
-// AddInvitedFriend is for a card that the owner has not seen. A friend keeps its addresses, and gains those that fit.
+// AddInvitedFriend is for a card that the owner has not seen. A friend gains its addresses, and keeps the old ones that fit.
 func AddInvitedFriend(dir string, card identity.Card) (Friend, error) {
-	return addFriend(dir, card, Rates{}, func(all, given string) string {
-		for address := range strings.FieldsSeq(given) {
-			if more, err := ParseFriendAddress(all + " " + address); err == nil {
-				all = more
-			}
+	return addFriend(dir, card, Rates{}, mergeAddresses)
+}
+
+// mergeAddresses gives room first to radios, which only the owner can put back, then to those given, then to the latest of the rest.
+func mergeAddresses(old, given string) string {
+	latest := strings.Fields(old)
+	slices.Reverse(latest)
+	radios := slices.DeleteFunc(strings.Fields(old), func(address string) bool { return !serial.IsAddress(address) })
+	var fit string
+	for _, address := range slices.Concat(radios, strings.Fields(given), latest) {
+		if more, err := ParseFriendAddress(fit + " " + address); err == nil {
+			fit = more
 		}
-		return all
-	})
+	}
+	kept, order := strings.Fields(fit), strings.Fields(old+" "+given)
+	slices.SortFunc(kept, func(a, b string) int { return slices.Index(order, a) - slices.Index(order, b) })
+	return strings.Join(kept, " ")
 }
 
 func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, given string) string) (friend Friend, err error) {

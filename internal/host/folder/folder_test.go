@@ -280,3 +280,12 @@ func TestAnInvitationTakesNoAddressFromAFriend(t *testing.T) {
 		t.Errorf("it has %q", got)
 	}
 }
+
+func TestTheOldestAddressGivesWayToThatOfAnInvitation(t *testing.T) {
+	dir, _, _ := sample(t)
+	const rest = " h:2 h:3 h:4 h:5 h:6 h:7"
+	must(AddFriend(dir, identity.Card{Membership: member("d"), Address: "kiss:/dev/ttyS0 h:1" + rest}, Rates{}))
+	if got := must(AddInvitedFriend(dir, identity.Card{Membership: member("d"), Address: "h:8"})).Address; got != "kiss:/dev/ttyS0"+rest+" h:8" {
+		t.Errorf("it has %q", got)
+	}
+}
