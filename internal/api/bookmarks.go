@@ -43,6 +43,18 @@ func (b *bookmarks) find(subscriber uint64, id string) (bookmark, bool) {
 	return bookmark{}, false
 }
 
+// cursorsBefore returns where a subscriber last stood before a Unix time, if that is known.
+func (b *bookmarks) cursorsBefore(subscriber uint64, unix int64) (cursors [2]string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, m := range b.list {
+		if m.subscriber == subscriber && m.at < unix {
+			cursors = m.cursors
+		}
+	}
+	return cursors
+}
+
 // precedes reports whether a subscriber was given one notification, and the other later or never.
 func (b *bookmarks) precedes(subscriber uint64, id, other string) bool {
 	b.mu.Lock()

@@ -18,6 +18,7 @@ type subscription struct {
 
 	given      *bookmarks
 	subscriber uint64 // tells apart tokens, people and sets of topics
+	from       int64  // what it was given before this Unix time is left out
 }
 
 type topic struct {
@@ -75,11 +76,15 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 // which may be long before it came.
 func (s *subscription) skipUntil(unix int64) error {
 	now := time.Now().Unix()
-	isNew := func(n forward.Notification) bool {
-		mark, ok := s.given.find(s.subscriber, n.ID)
-		return now >= unix && (!ok || mark.at >= unix)
-	}
-	for _, t := range s.topics {
+	s.from = min(unix, now)
+	isNew := func(n forward.Notification) bool { return now >= unix && !s.had(n) }
+	stood := s.given.cursorsBefore(s.subscriber, unix)
+	for i, t := range s.topics {
+		if t != nil && stood[i] != "" {
+			if _, _, err := t.read(stood[i]); err == nil {
+				t.cursor = stood[i]
+			}
+		}
 		for t != nil {
 			if err := t.advance(); err != nil {
 				return err
@@ -91,6 +96,11 @@ func (s *subscription) skipUntil(unix int64) error {
 		}
 	}
 	return nil
+}
+
+func (s *subscription) had(n forward.Notification) bool {
+	mark, ok := s.given.find(s.subscriber, n.ID)
+	return ok && mark.at < s.from
 }
 
 // resume goes on from a bookmark, and reports whether its cursor is still good.
@@ -155,7 +165,9 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 		}
 		if next != nil {
 			n := next.unsent[0]
-			next.unsent = next.unsent[1:]
+			if next.unsent = next.unsent[1:]; s.had(n) {
+				continue
+			}
 			s.given.add(bookmark{s.subscriber, n.ID, [2]string{s.topics[0].position(), s.topics[1].position()}, time.Now().Unix()})
 			if send(n) != nil {
 				return

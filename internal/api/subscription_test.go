@@ -65,3 +65,17 @@ func TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate(t *testing.T) {
 		t.Errorf("a phone that had a and c got %q", got)
 	}
 }
+
+func TestATimeRepeatsNothingFromBeforeIt(t *testing.T) {
+	for _, replayed := range []string{"", "a"} {
+		sub := subscription{given: new(bookmarks)}
+		pollOf(t, sub, "", "acd", func(s *subscription) error { return s.skip("a") })
+		pollOf(t, sub, "", replayed, func(*subscription) error { return nil })
+		for i := range sub.given.list {
+			sub.given.list[i].at -= 7200
+		}
+		if got := pollOf(t, sub, "", "abcde", func(s *subscription) error { return s.skipUntil(time.Now().Unix() - 3600) }); got != "be" {
+			t.Errorf("after a replay of %q, got %q", replayed, got)
+		}
+	}
+}

@@ -11,3 +11,13 @@
 **Cost.** The newest 1,024 bookmarks are kept, in memory. Without one, as after a restart, the id's topic goes by the log's order and the other is given whole, once. Phones that share a token share bookmarks.
 
 **Open.** With no bookmark, a letter that was overtaken just before the phone's last notification is still skipped: `TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate`. Giving the whole inbox then would ring all of it again after each restart, so that was not done.
+
+## After the fix, `since` with a time rang old mail again
+
+**Found by** a tester: `since_a_time_rings_all_old_mail`.
+
+**Cause.** The skipping stopped at the first letter with no bookmark, such as one from before the subscription, and all after it were given.
+
+**Fix.** A time goes on from the subscriber's last bookmark before it, and leaves out each notification that was given before it, wherever that lies.
+
+**Test.** `TestATimeRepeatsNothingFromBeforeIt`.
