@@ -10,6 +10,6 @@
 
 **Test.** `TestALetterWithACopyIsNotDeliveredWhileNoFriendCanStoreThat`. The model was not changed.
 
-**Cost.** Such a letter stays `pending`, and then `unconfirmed`, until a friend can write.
+**Cost.** Such a letter stays `pending`, and then `unconfirmed`, until a friend can write. A tester (a model) showed that this breaks the 30 s for an outcome, with one fault (`read_letter_fails_behind_a_read_only_friend`, open). The fix stays, since that state is true and the old one was taken back. Storing the outcome at the destination might end both, and was not tried.
 
 **What it leaves.** `delivered` can still revert if friends have room only for marks, if the outcome is the first write that a friend fails, or if the letter has no copy either.
