@@ -6,24 +6,29 @@ import (
 )
 
 func TestAFailedLetterWaitsForNoCourierThatNeverHadIt(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			clinicIsOff(t, func(w *towns) {
-				first := w.entrusts(byCourier("m1", 0))[0]
-				w.Run(time.Minute)
-				w.CutPower("h1")
-				offer := byCourier("m2", 0)
-				offer.Deadline = time.Minute
-				second := w.accept(offer).ID
-				w.handsOver(second, "h2")
-				if w.Run(2 * time.Minute); restarts {
-					w.CutPower("home")
-					w.Start("home")
-				}
-				w.Start("clinic")
-				w.become(resumption, "delivered", first)
-				w.become(resumption, "expired", second)
-			})
+			w := &towns{t: t, Network: settled(t, 1, cable("home", "h1", ms, 1000), cable("home", "h2", ms, 1000), cable("home", "clinic", ms, 1000))}
+			w.become(resumption, "delivered", w.write(0, "m0")...)
+			w.CutPower("clinic")
+			first := w.entrusts(byCourier("m1", 0))[0]
+			w.CutPower("h1")
+			offer := byCourier("m2", 0)
+			offer.Deadline = time.Minute
+			second := w.accept(offer).ID
+			w.handsOver(second, "h2")
+			if w.Run(2 * time.Minute); restarts {
+				w.CutPower("home")
+				w.Start("home")
+			}
+			w.CutPower("h2") // so that no courier brings the refusal
+			w.Start("clinic")
+			w.become(resumption, "delivered", first)
+			w.Run(time.Minute)
+			w.become(0, "unconfirmed", second)
+			w.Start("h2")
+			w.become(resumption, "expired", second)
 		})
 	}
 }
