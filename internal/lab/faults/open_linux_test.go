@@ -2,9 +2,6 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
-	"A removed person's mail stays on the disk": {
-		"removed_persons_mail_stays_on_the_disk",
-	},
 	"A key counts as new after its sender's keys are replaced": {
 		"repeated_key_arrives_twice_after_new_keys",
 	},
