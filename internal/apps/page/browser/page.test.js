@@ -265,7 +265,7 @@ test("a message that is not confirmed in time is settled later", async (t) => {
   t.after(() => signal(clinic, "SIGCONT"));
   signal(clinic, "SIGSTOP");
   await sayBriefly(laptop, "Are you there?");
-  await see(laptop, ".bubble", "Are you there?", /Not confirmed.*may have arrived/);
+  await see(laptop, ".bubble", "Are you there?", /Not confirmed.*never left this node/);
   signal(clinic, "SIGCONT");
   await see(laptop, ".bubble", "Are you there?", /Delivered|Not delivered/);
   const arrived = (await voltmesh(clinic, ["inbox"])).includes("Are you there?");
