@@ -34,3 +34,13 @@ func TestFixedBugs(t *testing.T) {
 		}
 	}
 }
+
+// A script that is missing would fail, as expected.
+func TestEachOpenBugHasItsScripts(t *testing.T) {
+	for _, script := range slices.Concat(slices.Collect(maps.Values(open))...) {
+		name, _, _ := strings.Cut(script, ":")
+		if _, err := os.Stat(filepath.Join("scripts", name+".py")); err != nil {
+			t.Error(err)
+		}
+	}
+}
