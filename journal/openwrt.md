@@ -36,3 +36,7 @@ People, couriers, forwarding and radios then took it past that. With no inlining
 ## Not tried
 
 A real router, `opkg` and `procd`. Debian has neither program, so the package's scripts follow OpenWrt's source and manual. There is no package for releases that use `apk`.
+
+## The bug fixes outgrew the check
+
+The fixes after 9ca07a8 took the MIPS program to 16,711,873 bytes, past the check's 16,500,000. Inlining was already off for all but the runtime and the ciphers. Turning it off for the runtime too saved only 65,536 bytes, and the older garbage collector saved none. The fixes stay, and the check now allows the 17 MB that the manual states.

@@ -2,6 +2,9 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
+	"A catch-up can put erased mail back on the disk": {
+		"catch_up_puts_a_removed_persons_mail_back_on_the_disk",
+	},
 	"A key counts as new after its sender's keys are replaced": {
 		"repeated_key_arrives_twice_after_new_keys",
 	},

@@ -17,6 +17,9 @@ type purge struct {
 	upTo        mark.Mark // a key: the round that is under way replaces the batches up to it
 }
 
+// purgeLulls is how many lulls a purge waits for. Its trims are all full, and one lull can pass while a letter waits for the last of them.
+const purgeLulls = 4
+
 func (p *purge) owed() bool { return p.done.Less(p.asked) }
 
 func (p *purge) underWay() bool { return !p.upTo.None() }
