@@ -61,3 +61,9 @@ func (t *trimmer) advancePurge(now time.Duration) {
 func (t *trimmer) purging() bool {
 	return t.purge.underWay() && !t.purge.upTo.Less(t.row.Batches[0].Key)
 }
+
+// linksAllowPurge reports whether mail could wait for one of its trims, and still be in time.
+func (t *trimmer) linksAllowPurge() bool {
+	const longest = 10 * time.Second
+	return t.copier.TrimTime()/batch.FullSize*time.Duration(min(t.bulk.live(), batch.Largest)) <= longest
+}
