@@ -5,6 +5,9 @@ var open = map[string][]string{
 	"A catch-up can put erased mail back on the disk": {
 		"catch_up_puts_a_removed_persons_mail_back_on_the_disk",
 	},
+	"An erased conversation stays on the disk if the inbox still had it": {
+		"erased_conversation_stays_on_the_disk",
+	},
 	"A key counts as new after its sender's keys are replaced": {
 		"repeated_key_arrives_twice_after_new_keys",
 	},
@@ -26,6 +29,9 @@ var open = map[string][]string{
 		"kl45_accepted_mail_for_a_person_expires_at_once",
 		"full_inboxes_hold_up_a_neighbours_urgent_letter",
 	},
+	"The page can be told that no conversations are kept": {
+		"restart_after_a_blackout_says_no_conversations_are_kept",
+	},
 	"A friend's bad disk stops or slows mail": {
 		"lost_entry_stops_its_senders_mail_behind_a_read_only_friend",
 		"new_data_disk_keeps_the_service_from_starting",
@@ -39,5 +45,8 @@ var open = map[string][]string{
 	"A link is slow to come back, or to move to a spare address": {
 		"short_fade_silences_a_radio_with_airtime_in_hand",
 		"failover_waits_for_the_session_to_die",
+	},
+	"A small router with a full inbox sends ever more slowly": {
+		"unread_photos_let_sent_texts_kill_a_small_router",
 	},
 }
