@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
@@ -21,12 +22,26 @@ type subscription struct {
 	from       int64  // what it was given before this Unix time is left out
 }
 
+// A notification also says whether it is shown out of the inbox's order, as a [mail.Message] does.
+type notification struct {
+	forward.Notification
+	ahead, behind bool
+}
+
+// event has its id in lower case if it is ahead. So that id never stands for all the mail before it, even with its bookmark gone.
+func (n notification) event() forward.Notification {
+	if n.ahead {
+		n.ID = strings.ToLower(n.ID)
+	}
+	return n.Notification
+}
+
 type topic struct {
 	growth func() <-chan struct{}
-	read   func(after string) (_ []forward.Notification, cursor string, _ error)
+	read   func(after string) (_ []notification, cursor string, _ error)
 
 	before, cursor string
-	unsent         []forward.Notification // the last of those between the two
+	unsent         []notification // the last of those between the two
 }
 
 // position is a cursor that passes nothing unsent.
@@ -50,10 +65,10 @@ func (t *topic) advance() error {
 }
 
 func (s *server) bulletinTopic() *topic {
-	return &topic{growth: s.backend.BulletinGrowth, read: func(after string) (list []forward.Notification, _ string, _ error) {
+	return &topic{growth: s.backend.BulletinGrowth, read: func(after string) (list []notification, _ string, _ error) {
 		page, err := s.backend.Bulletins(after)
 		for _, b := range page.Bulletins {
-			list = append(list, forward.OfBulletin(b).Notification("bulletins"))
+			list = append(list, notification{Notification: forward.OfBulletin(b).Notification("bulletins")})
 		}
 		return list, page.Cursor, err
 	}}
@@ -62,11 +77,11 @@ func (s *server) bulletinTopic() *topic {
 // mailTopic reads one message at a time, and keeps only its notification. So a phone that stalls holds a few kB.
 func (s *server) mailTopic(r *http.Request) (*topic, error) {
 	look, err := s.inboxOf(r)
-	return &topic{growth: deskOf(r).InboxGrowth, read: func(after string) (list []forward.Notification, _ string, _ error) {
+	return &topic{growth: deskOf(r).InboxGrowth, read: func(after string) (list []notification, _ string, _ error) {
 		r.Form.Set("after", after)
 		messages, cursor, err := look(1)
 		for _, m := range messages {
-			list = append(list, forward.OfMessage(MessageJSON(m)).Notification("mail"))
+			list = append(list, notification{forward.OfMessage(MessageJSON(m)).Notification("mail"), m.Ahead, m.Behind})
 		}
 		return list, cursor, err
 	}}, err
@@ -77,7 +92,7 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 func (s *subscription) skipUntil(unix int64) error {
 	now := time.Now().Unix()
 	s.from = min(unix, now)
-	isNew := func(n forward.Notification) bool { return now >= unix && !s.had(n) }
+	isNew := func(n notification) bool { return now >= unix && !s.had(n) }
 	stood := s.given.cursorsBefore(s.subscriber, unix)
 	for i, t := range s.topics {
 		if t != nil && stood[i] != "" {
@@ -98,7 +113,7 @@ func (s *subscription) skipUntil(unix int64) error {
 	return nil
 }
 
-func (s *subscription) had(n forward.Notification) bool {
+func (s *subscription) had(n notification) bool {
 	mark, ok := s.given.find(s.subscriber, n.ID)
 	return ok && mark.at < s.from
 }
@@ -109,17 +124,19 @@ func (t *topic) resume(cursor, id string) bool {
 		t.cursor = ""
 		return false
 	}
-	t.unsent = t.unsent[slices.IndexFunc(t.unsent, func(n forward.Notification) bool { return n.ID == id })+1:]
+	t.unsent = t.unsent[slices.IndexFunc(t.unsent, func(n notification) bool { return n.ID == id })+1:]
 	return true
 }
 
-// skip passes what a phone has had or does not want. With no bookmark, a topic that lacks the id is given whole.
+// skip passes what a phone has had or does not want. With no bookmark, a topic that lacks the id is given whole,
+// and so is one in which a letter before the id may have come after it.
 func (s *subscription) skip(since string) error {
 	mark, marked := s.given.find(s.subscriber, since)
 	for i, t := range s.topics {
-		if t == nil || marked && t.resume(mark.cursors[i], since) {
+		if t == nil || marked && t.resume(mark.cursors[i], mark.id) {
 			continue
 		}
+	search:
 		for ahead := *t; ; {
 			if err := ahead.advance(); err != nil {
 				return err
@@ -130,8 +147,15 @@ func (s *subscription) skip(since string) error {
 				switch since {
 				case "latest":
 					*t, t.unsent = ahead, ahead.unsent[i:]
-				case "", "none", n.ID:
+				case "", "none":
 					*t, t.unsent = ahead, ahead.unsent[i+1:]
+				case n.ID:
+					*t, t.unsent = ahead, ahead.unsent[i+1:]
+					break search
+				default:
+					if n.behind {
+						break search
+					}
 				}
 			}
 		}
@@ -169,7 +193,7 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 				continue
 			}
 			s.given.add(bookmark{s.subscriber, n.ID, [2]string{s.topics[0].position(), s.topics[1].position()}, time.Now().Unix()})
-			if send(n) != nil {
+			if send(n.event()) != nil {
 				return
 			}
 			continue

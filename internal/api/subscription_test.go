@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // pollOf polls two topics. Each letter is a notification that was sent before 1970, and a cursor lists those that were read.
+// F is ahead while b is not there, and R has been recovered.
 func pollOf(t *testing.T, sub subscription, bulletins, inbox string, skip func(*subscription) error) (got string) {
 	for i, all := range []string{bulletins, inbox} {
-		sub.topics[i] = &topic{growth: func() <-chan struct{} { return nil }, read: func(after string) (list []forward.Notification, _ string, _ error) {
+		sub.topics[i] = &topic{growth: func() <-chan struct{} { return nil }, read: func(after string) (list []notification, _ string, _ error) {
 			for id := range strings.SplitSeq(all, "") {
 				if !strings.Contains(after, id) && (i == 0 || list == nil) {
-					list, after = append(list, forward.Notification{ID: id, Time: -12}), after+id
+					list, after = append(list, notification{forward.Notification{ID: id, Time: -12}, id == "F" && !strings.Contains(all, "b"), id == "R"}), after+id
 				}
 			}
 			return list, after, nil
@@ -58,11 +58,20 @@ func TestAStreamSkipsNothingThatCameLateAndRepeatsNoTopic(t *testing.T) {
 }
 
 func TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate(t *testing.T) {
-	knownissue.Expect(t, "Phones and programs can miss or repeat mail")
-	pollOf(t, subscription{given: new(bookmarks)}, "", "ac", func(*subscription) error { return nil })
-	restarted := subscription{given: new(bookmarks)}
-	if got := pollOf(t, restarted, "", "abcd", func(s *subscription) error { return s.skip("c") }); !strings.Contains(got, "b") {
-		t.Errorf("a phone that had a and c got %q", got)
+	for _, c := range []struct{ before, after, want string }{{"aF", "abFd", "abFd"}, {"ac", "aRcd", "aRcd"}, {"abF", "abFd", "d"}, {"ac", "acRd", "Rd"}} {
+		had := pollOf(t, subscription{given: new(bookmarks)}, "", c.before, func(*subscription) error { return nil })
+		restarted := subscription{given: new(bookmarks)}
+		if got := pollOf(t, restarted, "", c.after, func(s *subscription) error { return s.skip(had[len(had)-1:]) }); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
+func TestTheIdOfALetterThatWasAheadFindsItsBookmark(t *testing.T) {
+	sub := subscription{given: new(bookmarks)}
+	had := pollOf(t, sub, "", "aF", func(*subscription) error { return nil })
+	if got := pollOf(t, sub, "", "abFd", func(s *subscription) error { return s.skip(had[1:]) }); got != "bd" {
+		t.Errorf("after %q, got %q", had, got)
 	}
 }
 

@@ -10,7 +10,16 @@
 
 **Cost.** The newest 1,024 bookmarks are kept, in memory. Without one, as after a restart, the id's topic goes by the log's order and the other is given whole, once. Phones that share a token share bookmarks.
 
-**Open.** With no bookmark, a letter that was overtaken just before the phone's last notification is still skipped: `TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate`. Giving the whole inbox then would ring all of it again after each restart, so that was not done.
+## With no bookmark, a letter that had been overtaken was still skipped
+
+**Cause.** After a restart, the id stood for all that lay before it in the inbox.
+
+**Fix.** A letter that is given while an earlier one is withheld has its id in lower case. With no bookmark that id matches nothing, so the topic is given whole. It is also given whole if mail that turned up late lies before the id.
+Giving it whole after every restart would ring all unread mail each time. Saving bookmarks would cost a write for each notification, and a lost disk would take them.
+
+**Test.** `TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate`, and `restart_makes_a_phone_skip_an_overtaken_letter`.
+
+**Cost.** In those cases the phone gets its unread mail again, and the one letter under another id.
 
 ## After the fix, `since` with a time rang old mail again
 

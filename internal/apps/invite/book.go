@@ -66,9 +66,9 @@ func (b *book) tidy() {
 		}
 		f := facts{removals: b.removals[t.Name], keys: b.keys(t.Name)}
 		f.linked, f.listed = present[t.Name]
-		if t.Sent != "" && (t.Stage == friends || t.Stage == crowded) {
+		if t.Sent != "" && (t.Stage == friends || t.Stage == crowded || t.stands()) {
 			outcome, _ := b.node.Sent(t.Sent) // a node that is closed cannot tell
-			f.sent = outcome.State
+			f.sent, f.inDoubt = outcome.State, outcome.Reason == mail.Unknown
 		}
 		t.follow(b.Clock, f)
 		switch forgotten := t.age(b.Clock); {

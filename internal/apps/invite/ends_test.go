@@ -233,3 +233,42 @@ func TestACardCountsThoughALinkCameBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// loseMail ends what waits as a lost history at its destination does.
+func (h *home) loseMail() {
+	for _, o := range h.waiting {
+		h.sent[o.IdempotencyKey] = mail.Outcome{State: mail.Failed, Reason: mail.Unknown}
+	}
+	h.waiting = nil
+}
+
+func TestALetterThatMailGaveUpIsSentAgain(t *testing.T) {
+	for _, withdraws := range []bool{false, true} {
+		a, b := newHome("a"), newHome("b")
+		a.Invite("b", somewhere, time.Hour)
+		a.Tend()
+		a.loseMail()
+		run(20*time.Minute, a, b)
+		settle(a, b)
+		if all, _ := b.All(); len(all) != 1 || all[0].LeftS != 40*60 {
+			t.Fatalf("20 minutes into an hour, b lists %+v", all)
+		}
+		if withdraws {
+			a.End("b")
+		} else {
+			b.Accept("a", somewhere)
+			b.Tend()
+			b.loseMail()
+			b.Tend()
+			b.deliver(a)
+		}
+		a.Tend()
+		a.loseMail()
+		if settle(a, b); withdraws {
+			b.expect(t, client.InvitationWithdrawn, 0)
+		} else {
+			a.expect(t, client.InvitationFriends, 1)
+			b.expect(t, client.InvitationFriends, 1)
+		}
+	}
+}

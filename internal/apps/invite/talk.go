@@ -107,6 +107,19 @@ type talk struct {
 func (t *talk) willing() bool { return t.Stage == invited || t.Stage == accepted || t.Stage == agreed }
 func (t *talk) open() bool    { return t.willing() || t.Stage == received }
 
+// stands reports whether the latest letter is still what this node has to say.
+func (t *talk) stands() bool {
+	switch t.Said {
+	case sayInvite:
+		return t.Stage == invited
+	case sayAccept:
+		return t.Stage == accepted
+	case sayWelcome:
+		return t.Stage == friends
+	}
+	return t.Said == sayNo && !t.open()
+}
+
 func (t *talk) left(now time.Time) time.Duration { return t.For - now.Sub(t.Since) }
 
 func (t *talk) enter(s stage, now time.Time, life time.Duration) {
@@ -154,7 +167,8 @@ type facts struct {
 	listed, linked bool // as a friend
 	removals       int  // those by an editor are not counted
 	keys           identity.Generation
-	sent           mail.State // of the latest letter, if that matters and is known
+	sent           mail.State // of the latest letter, if that is known
+	inDoubt        bool       // mail has given it up, and cannot tell whether it arrived
 }
 
 // follow ends a talk that the facts have overtaken. To remove a friend is to take back every yes to it.
@@ -176,6 +190,10 @@ func (t *talk) follow(now time.Time, f facts) {
 		t.Sent, t.Early = "", spoke
 	case t.Stage == friends && t.Owed == "" && (f.linked || f.sent == mail.Delivered):
 		t.Sent, t.Adds = "", t.Adds && !f.linked
+	case f.inDoubt && t.Owed == "" && t.stands():
+		t.enter(t.Stage, now, t.left(now)) // an invitation says how long it has left
+		t.Told = true
+		t.owe(t.Said)
 	}
 	if t.willing() || t.Stage == friends {
 		t.Listed = f.listed

@@ -49,9 +49,6 @@ var open = map[string][]string{
 	"A small router with a full inbox sends ever more slowly": {
 		"unread_photos_let_sent_texts_kill_a_small_router",
 	},
-	"An invitation is not sent again if its destination loses all its history": {
-		"carried_invitation_dies_with_a_lost_history",
-	},
 	"Commands cannot reach a node of 9ca07a8 through a tunnel": {
 		"command_refuses_a_node_it_used_to_reach",
 	},

@@ -117,14 +117,26 @@ func (f Sources) Grew(log *maillog.Log) (grew bool) {
 	return grew
 }
 
-// Unsure reports whether Read would stop at an item that an earlier boot may have shown.
-func (s *Series[T]) Unsure(log *maillog.Log) bool {
+// stop returns the key of the item at which Read would stop.
+func (s *Series[T]) stop(log *maillog.Log) (_ mark.Mark, stops bool) {
 	for _, v := range s.Items[s.After(s.announced):] {
 		if key := v.Listed().Key; !log.Reached(s.Level, key) {
-			return !log.Fresh(key)
+			return key, true
 		}
 	}
-	return false
+	return mark.Mark{}, false
+}
+
+// Unsure reports whether Read would stop at an item that an earlier boot may have shown.
+func (s *Series[T]) Unsure(log *maillog.Log) bool {
+	key, stops := s.stop(log)
+	return stops && !log.Fresh(key)
+}
+
+// Withholds reports whether an item before that key cannot be shown yet.
+func (s *Series[T]) Withholds(log *maillog.Log, before mark.Mark) bool {
+	key, stops := s.stop(log)
+	return stops && key.Less(before)
 }
 
 // Read moves a cursor past each item that can be shown, the oldest first, and shows it to visit until that returns false.

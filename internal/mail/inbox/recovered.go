@@ -33,6 +33,13 @@ func (in *Inbox) stretchOf(v *verdict) stretch {
 	return stretch{m.Term, keptIn, v.Key.Place - m.Place}
 }
 
+// spliced reports whether a verdict turned up after the log had gone on without it.
+func (in *Inbox) spliced(v *verdict) bool {
+	m := maillog.MarkOf(v.Key)
+	keptIn, _ := in.log.Past.Late(m)
+	return keptIn != 0 || slices.ContainsFunc(in.log.Past.Forks(), func(f maillog.Fork) bool { return f.Lost(m) })
+}
+
 // turnOf orders one sender's letters. The node's own numbers are only places, which two branches of a fork both have.
 func (in *Inbox) turnOf(v *verdict) mark.Mark {
 	if v.from.name == in.Name {
@@ -64,10 +71,9 @@ func (in *Inbox) findDisplacedOfOne(taken []*verdict) {
 		at := in.stretchOf(v)
 		stretches[at] = append(stretches[at], v)
 	}
-	forks, highest := in.log.Past.Forks(), none
+	highest := none
 	for _, v := range taken {
-		own, m := in.stretchOf(v), maillog.MarkOf(v.Key)
-		spliced := own.keptIn != 0 || slices.ContainsFunc(forks, func(f maillog.Fork) bool { return f.Lost(m) })
+		own, spliced := in.stretchOf(v), in.spliced(v)
 		if highest = mark.Max(highest, in.turnOf(v)); !v.unread || !spliced && highest == in.turnOf(v) {
 			continue
 		}
