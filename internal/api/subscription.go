@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -163,7 +164,13 @@ func (s *subscription) skip(since string) error {
 	return nil
 }
 
-// flow ends at any error, and the app then comes again.
+// passes reports whether a read that failed will work later, on this connection.
+func passes(err error) bool {
+	return describe(err).StatusCode == http.StatusServiceUnavailable && !errors.Is(err, ErrStopping)
+}
+
+// flow waits while a topic is closed, since a client that comes again without `since` would miss what came meanwhile.
+// It ends at any other error.
 func (s *subscription) flow(ctx context.Context, send sink) {
 	sign := func(event string) error {
 		return send(forward.Notification{ID: rand.Text()[:12], Time: time.Now().Unix(), Event: event, Topic: s.names})
@@ -174,14 +181,19 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 	beat := time.Tick(keepAlive)
 	for ctx.Err() == nil {
 		var grown [2]<-chan struct{}
+		var again <-chan time.Time
 		var next *topic // in the order of the first time, so that an id means the same to phones that share a token
 		for i, t := range s.topics {
 			if t == nil {
 				continue
 			}
 			grown[i] = t.growth()
-			if len(t.unsent) == 0 && t.advance() != nil {
-				return
+			if len(t.unsent) == 0 {
+				if err := t.advance(); err != nil && (s.once || !passes(err)) {
+					return
+				} else if err != nil {
+					again = time.After(time.Second)
+				}
 			}
 			if len(t.unsent) > 0 && (next == nil || s.given.precedes(s.subscriber, t.unsent[0].ID, next.unsent[0].ID)) {
 				next = t
@@ -204,6 +216,7 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 		case <-ctx.Done():
 		case <-grown[0]:
 		case <-grown[1]:
+		case <-again:
 		case <-beat:
 			if sign("keepalive") != nil {
 				return

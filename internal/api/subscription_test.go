@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // pollOf polls two topics. Each letter is a notification that was sent before 1970, and a cursor lists those that were read.
@@ -86,5 +87,18 @@ func TestATimeRepeatsNothingFromBeforeIt(t *testing.T) {
 		if got := pollOf(t, sub, "", "abcde", func(s *subscription) error { return s.skipUntil(time.Now().Unix() - 3600) }); got != "be" {
 			t.Errorf("after a replay of %q, got %q", replayed, got)
 		}
+	}
+}
+
+func TestAStreamOutlastsATopicThatIsClosed(t *testing.T) {
+	results := []error{&mail.Closed{}, nil, ErrStopping}
+	sub := subscription{given: new(bookmarks)}
+	sub.topics[0] = &topic{growth: func() <-chan struct{} { return nil }, read: func(string) (_ []notification, _ string, err error) {
+		err, results = results[0], results[1:]
+		return []notification{{Notification: forward.Notification{Event: "message"}}}, "", err
+	}}
+	var got string
+	if sub.flow(t.Context(), func(n forward.Notification) error { got += n.Event + " "; return nil }); got != "open message " {
+		t.Errorf("got %q", got)
 	}
 }

@@ -13,7 +13,8 @@ const longestArrival = 2 * time.Minute
 
 // An arrival is what the first friends that were heard have named, and have yet to give.
 type arrival struct {
-	until   time.Duration // or 0 before the first
+	heard   bool
+	until   time.Duration
 	lists   map[wire.ID]bool
 	numbers map[numbered]bool
 }
@@ -23,10 +24,12 @@ type numbered struct {
 	number uint64
 }
 
-func (a *arrival) begin(now time.Duration) {
-	if a.until == 0 {
-		*a = arrival{now + longestArrival, map[wire.ID]bool{}, map[numbered]bool{}}
+// beginArrival is called as each friend is heard. A board that had bulletins before the first has not lost its file.
+func (b *Board) beginArrival(now time.Duration) {
+	if !b.arrival.heard && b.Blank() {
+		b.arrival = arrival{until: now + longestArrival, lists: map[wire.ID]bool{}, numbers: map[numbered]bool{}}
 	}
+	b.arrival.heard = true
 }
 
 func (a *arrival) hasPlace(now time.Duration) bool {

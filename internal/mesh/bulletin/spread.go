@@ -136,7 +136,7 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 	case in.Err() != nil:
 	case kind == kindDigests && !b.heard.has(slot):
 		b.heard.set(slot, true)
-		b.arrival.begin(now)
+		b.beginArrival(now)
 		for in.Len() > 0 {
 			id, digest := in.ID(), in.Uint64()
 			if id == runID && in.Len() == 0 && in.Err() == nil {

@@ -44,6 +44,10 @@ test("a question that is asked again has one card, and one answer", async () => 
 });
 
 test("a choice that is typed under the question counts", async () => {
+  await say(clinic, "ａｗａｙ"); // as a keyboard for Japanese has it
+  await see(home, ".tally", "Away: 1");
+  await say(clinic, "SAFE");
+  await see(home, ".tally", "Away: 0");
   await say(clinic, "away");
   await see(home, ".tally", "Away: 1");
 });

@@ -4,9 +4,21 @@
 import { drafts } from "./drafts.js";
 import { textOf } from "./words.js";
 
-/** @type {(question: Entry, text: string) => string | undefined} */
-export const choiceIn = ({ ask = [] }, text) =>
-  ask.find((choice) => choice === text.trim()) ?? ask.find((choice) => !choice.localeCompare(text.trim(), "en", { sensitivity: "accent" }));
+/** Is the same for a text in any letter case, as in the asker's tally. */
+const caseless = (/** @type {string} */ text) => text.toUpperCase().toLowerCase().normalize("NFD").replaceAll("i\u0307", "i");
+
+/** Is also the same for what keyboards put in a letter's place. */
+const asTyped = (/** @type {string} */ text) => caseless(text.normalize("NFKC")).replace(/[‘’]/g, "'").replace(/[“”]/g, '"');
+
+/** @type {(question: Entry, text: string, plain?: (text: string) => string) => string | undefined} */
+const choiceIn = ({ ask = [] }, text, plain = caseless) =>
+  ask.find((choice) => choice === text.trim()) ?? ask.find((choice) => plain(choice) === plain(text.trim()));
+
+/**
+ * Returns the choice that a typed text means. That is what must be sent, as a tally is stricter.
+ * @type {(question: Entry, text: string) => string | undefined}
+ */
+export const typedChoice = (question, text) => choiceIn(question, text) ?? choiceIn(question, text, asTyped);
 
 /**
  * Returns the ids of a question and its repeats. A repeat replies to the sender's alert, whose id the first question lacks,

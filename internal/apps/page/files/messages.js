@@ -4,7 +4,7 @@
 /** @import { Draft } from "./drafts.js" */
 /** @import { State } from "./words.js" */
 import { showAlarm } from "./alarm.js";
-import { choiceIn, standingAnswer } from "./answers.js";
+import { standingAnswer, typedChoice } from "./answers.js";
 import { call, cancel, cancelSeconds, isPerson, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
@@ -351,9 +351,10 @@ onSubmit("begin", () => call("PUT", "conversations"));
 onSubmit("compose", () => {
   if (!text.value.trim()) throw new Error("the message has no text");
   const received = thread().filter(({ kind }) => kind === "received");
-  const question = received.findLast((each) => choiceIn(each, text.value));
+  const question = received.findLast((each) => typedChoice(each, text.value));
   const answered = question === received.at(-1) ? question : undefined; // or a "Yes" may be meant for something later
-  send(peer, text.value, Number(deadline.value), urgentBox.checked, "", answered && { reply_to: answered.id });
+  const body = (answered && typedChoice(answered, text.value)) ?? text.value;
+  send(peer, body, Number(deadline.value), urgentBox.checked, "", answered && { reply_to: answered.id });
   [text.value, urgentBox.checked] = ["", false];
   keepTyped();
   text.focus();
