@@ -1,10 +1,23 @@
-# A key counts as new after its sender's keys are replaced (F70; open)
+# A key counted as new after its sender's keys were replaced (F70)
 
-**Found by** a tester, with `repeated_key_arrives_twice_after_new_keys`, which still fails.
+**Found by** a tester, with `repeated_key_arrives_twice_after_new_keys`.
 
-**Cause.** A message's id is a hash under the node's secret key, and the destination knows a repeat only by that id. The new machine shares no secret with the old one.
+**Cause.** A message's id is a hash under the node's secret key, and the destination knew a repeat only by that id. The new machine shares no secret with the old one.
 
-**Considered, and not built.**
+**Fix.** A keyed letter's trailer ends in a hash of its key, made with no secret. Earlier releases skip that. Beside each id, the destination keeps a likeness: a hash of the sender's name and of the content that it really took.
+A letter with the likeness of one from older keys is taken with no entry, so it is `delivered`. If the first try is unread and has no copy, the repeat is `unknown` instead.
+A thief can forestall a later letter only by delivering that very letter.
 
-- A hash with no secret. A thief could then send other content under the id of a message that the owner will send later, which would be called `delivered`. Every id would also change at the upgrade.
-- A second hash, of the name and the key alone, which the destination joins with the content that it got. That is safe from the thief. It needs a new field in requests and pouches, and a second table of ids within the bounds on memory.
+**Tests.** `TestARepeatIsKnownAfterItsSenderHasNewKeys`, `TestAnAlertIsKnownAfterItsSenderHasNewKeys` and `TestARepeatByNewKeysIsNotDeliveredWhileOneDiskHasTheFirstTry`. The models have no keys and no contents, and were not changed.
+
+**Cost.** A keyed letter is 13 bytes longer on a link. Each remembered id takes 4 more bytes of memory and 7 of disk, so a catch-up with 100,000 each way fetches 4.9 MB. `TestTheLast100000AreRememberedInLittleMemory` allows those 7 bytes, and its bound on memory is unchanged.
+A letter from a name that has had new keys is compared with each id. A destination can check a guess at a key.
+
+**What it leaves.** The repeat has another id, as the 202 cannot wait for the destination. So answers to the first try do not count in a repeated roll call, and a repeat that fails before its body arrives is `expired`.
+Both ends must have run this release at the first try.
+
+**Not taken.**
+
+- An id with no secret. A thief could send other content under the id of a message that the owner will send later. Every id would also change at the upgrade.
+- Giving each destination the secret, so that it can work out old ids. That costs no bytes for each id, but has the same thief.
+- A second table with an index, which does not fit the bound on memory.

@@ -141,7 +141,7 @@ func TestTheLast100000AreRememberedInLittleMemory(t *testing.T) {
 	l.run(time.Minute)
 	l.own.drive, l.own.written = memoryDrive{&disk.Memory{}}, 0
 	l.own.boot()
-	if !l.until(time.Minute, func() bool { return l.own.status().CaughtUp }) || l.own.written > 2*remembered*21 {
+	if !l.until(time.Minute, func() bool { return l.own.status().CaughtUp }) || l.own.written > remembered*(2*21+7) { // 7 for a likeness
 		t.Errorf("a catch-up has fetched %d bytes: %v", l.own.written, l.own.status().Closed)
 	}
 	idOf := func(n int) string { id, _ := l.own.box.IDOf(l.now, keyed(other, n)); return id }

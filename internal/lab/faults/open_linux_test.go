@@ -8,9 +8,6 @@ var open = map[string][]string{
 	"An erased conversation stays on the disk if the inbox still had it": {
 		"erased_conversation_stays_on_the_disk",
 	},
-	"A key counts as new after its sender's keys are replaced": {
-		"repeated_key_arrives_twice_after_new_keys",
-	},
 	"A carried message that was read can be called expired": {
 		"kl26_image_alone_calls_a_read_letter_expired:stated",
 	},

@@ -362,7 +362,7 @@ func TestTheLettersOfAnAlertShareItsBodyAcrossTrimsAndRestarts(t *testing.T) {
 		t.Fatal("the first alert is not forgotten:", err)
 	}
 	items := slices.DeleteFunc(s.items(), func(item letter.Item) bool { return item.Ask != letter.Take })
-	if len(items) == 0 || items[0].Size != len(first.Body) || !bytes.Equal(items[0].Piece, first.Body[:letter.PieceSize]) {
+	if len(items) == 0 || items[0].Size-items[0].Trailer != len(first.Body) || !bytes.Equal(items[0].Piece, first.Body[:letter.PieceSize]) {
 		t.Errorf("sent %+v", items)
 	}
 }

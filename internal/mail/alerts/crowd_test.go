@@ -54,7 +54,7 @@ func TestALongOrdinaryAlertHurriesNoUrgentLetterPastTheAllowance(t *testing.T) {
 			s.Wait(20 * time.Second)
 			s.sayItIsUp()
 		}
-		if items := s.items(); len(items) == 0 || string(items[0].Piece) != "urgent" || !items[0].Urgent || s.class != want {
+		if items := s.items(); len(items) == 0 || shortBody(items[0]) != "urgent" || !items[0].Urgent || s.class != want {
 			t.Errorf("behind it %d names, and %+v went in class %v", names, items, s.class)
 		}
 	}

@@ -44,7 +44,7 @@ func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
 			var letters []int
 			for _, item := range s.items() {
 				if letters, s.numbers = append(letters, len(s.numbers)), append(s.numbers, item.Number.Mark); item.Ask == letter.Take {
-					bodies = append(bodies, string(item.Piece))
+					bodies = append(bodies, shortBody(item))
 				}
 			}
 			s.answer(letter.Report{Verdict: letter.Missing}, letters...)

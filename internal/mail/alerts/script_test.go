@@ -190,6 +190,9 @@ func (s *script) items() (items []letter.Item) {
 	return items
 }
 
+// shortBody is that of a letter of one piece.
+func shortBody(item letter.Item) string { return string(item.Piece[:item.Size-item.Trailer]) }
+
 // sent compares the items since the last answer, without their repeats.
 func (s *script) sent(want string) {
 	s.Helper()

@@ -63,7 +63,7 @@ func TestLaterMailComesAfterAListThatIsBeingWritten(t *testing.T) {
 		if s.Wait(time.Second); *answer != nil {
 			t.Fatal(*answer)
 		}
-		if items := s.items(); len(items) < 2 || items[0].Size != len(a.Body) {
+		if items := s.items(); len(items) < 2 || items[0].Size-items[0].Trailer != len(a.Body) {
 			t.Errorf("with a later %s, far is sent %+v", name, items)
 		}
 	}

@@ -16,13 +16,13 @@ import (
 )
 
 // kindID is what a trim leaves of a verdict that is kept only so that a repeat of its letter is known.
-// Its head is a gist, and its tail a digest.
+// Its head is a gist, and its tail a digest and any likeness.
 const kindID = maillog.BriefKind + 8
 
-// ids has the verdicts on the latest keyed or early letters, in about 27 bytes each. They are in the order of their keys once
+// ids has the verdicts on the latest keyed or early letters, in about 31 bytes each. They are in the order of their keys once
 // the inbox is open.
 type ids struct {
-	*packed.Table[gist, digest]
+	*packed.Table[gist, idRow]
 	salt  uint64
 	brief []byte // the last that was carried
 }
@@ -30,10 +30,16 @@ type ids struct {
 // A digest stands for a sender and a tag, under a secret of the node's. A new letter has that of another less than once in 10^16.
 type digest [9]byte
 
+type idRow struct {
+	digest
+	likeness likeness
+}
+
 // A gist is what a verdict says.
 type gist struct {
 	refused bool
-	own     bool // the node is the sender
+	own     bool                // the node is the sender
+	keys    identity.Generation // the sender's, if it has a likeness
 	era     mark.Term
 	bars    mark.Mark // up to this number, if it is a bar
 }
@@ -41,12 +47,13 @@ type gist struct {
 const (
 	refusedGist = 1 << iota
 	ownGist
+	likenessGist
 )
 
 func (d *digest) hash() uint32 { return binary.LittleEndian.Uint32(d[:]) }
 
 func newIDs(log *maillog.Log) ids {
-	return ids{Table: packed.NewTable[gist]((*digest).hash), salt: log.MAC('d', nil)}
+	return ids{Table: packed.NewTable[gist]((*idRow).hash), salt: log.MAC('d', nil)}
 }
 
 func (t *ids) digest(from identity.Name, tag letter.Tag) digest {
@@ -80,17 +87,20 @@ func (in *Inbox) mayPredateBoot(now, age time.Duration) bool {
 }
 
 // add takes a verdict, also for a second time.
-func (t *ids) add(v *verdict, own bool) {
+func (t *ids) add(v *verdict, like likeness, own bool) {
 	g := gist{refused: v.refused, own: own, era: v.era}
 	if v.bar {
 		g.bars = v.number.Mark
 	}
-	t.put(v.Key, g, t.digest(v.from.name, idTag(v.number.Mark, v.tag)))
+	if like.some() {
+		g.keys = v.number.Term.Generation()
+	}
+	t.put(v.Key, g, idRow{t.digest(v.from.name, idTag(v.number.Mark, v.tag)), like})
 }
 
-func (t *ids) put(key mark.Mark, g gist, d digest) {
-	if t.find(d, key) < 0 {
-		t.Append(key, g, d)
+func (t *ids) put(key mark.Mark, g gist, row idRow) {
+	if t.find(row.digest, key) < 0 {
+		t.Append(key, g, row)
 	}
 }
 
@@ -100,23 +110,31 @@ func (t *ids) carry(d digest, key mark.Mark) []byte {
 	if i < 0 {
 		return nil
 	}
-	g := t.Shared(i)
-	head := append(make([]byte, 0, 32), wire.Bit(g.refused, refusedGist)|wire.Bit(g.own, ownGist))
+	g, like, tail := t.Shared(i), t.Row(i).likeness, append(make([]byte, 0, 16), d[:]...)
+	head := append(make([]byte, 0, 32), wire.Bit(g.refused, refusedGist)|wire.Bit(g.own, ownGist)|wire.Bit(like.some(), likenessGist))
 	if g.refused {
 		head = g.bars.Append(g.era.Append(head), none)
 	}
-	t.brief = maillog.Brief(t.brief, kindID, head, d[:])
+	if like.some() {
+		head, tail = append(head, byte(g.keys)), append(tail, like[:]...)
+	}
+	t.brief = maillog.Brief(t.brief, kindID, head, tail)
 	return t.brief
 }
 
-func parseID(data []byte) (g gist, d digest, err error) {
+func parseID(data []byte) (g gist, row idRow, err error) {
 	r := maillog.ReadBrief(data)
 	flags := r.Byte()
 	if g.refused, g.own = flags&refusedGist != 0, flags&ownGist != 0; g.refused {
 		g.era, g.bars = mark.ReadTerm(r), mark.Read(r, none)
 	}
-	copy(d[:], r.Take(len(d)))
-	return g, d, r.Close()
+	if flags&likenessGist != 0 {
+		g.keys = identity.Generation(r.Byte())
+	}
+	if copy(row.digest[:], r.Take(len(row.digest))); flags&likenessGist != 0 {
+		row.likeness = readLikeness(r)
+	}
+	return g, row, r.Close()
 }
 
 // withTag yields the verdicts on a keyed letter, the latest first. Of one that is kept only for its id, it makes a copy
@@ -129,7 +147,7 @@ func (in *Inbox) withTag(s *source, tag letter.Tag) iter.Seq[*verdict] {
 		t := &in.ids
 		d := t.digest(s.name, tag)
 		for i := t.Find(0, d.hash()); i >= 0; i = t.FindBefore(0, d.hash(), i) {
-			if *t.Row(i) == d && !yield(in.recollect(s, tag, t.Key(i), t.Shared(i))) {
+			if t.Row(i).digest == d && !yield(in.recollect(s, tag, t.Key(i), t.Shared(i))) {
 				return
 			}
 		}

@@ -1,14 +1,16 @@
 package letter
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A Trailer is a letter's [mail.Fields], each as a kind and a value behind its length. It is empty for a plain body.
+// A Trailer is a letter's [mail.Fields], each as a kind and a value behind its length. It is empty for a plain body with no key.
 //
 // A letter's content is its body and then its trailer, and pieces are cut from that. Each item says how long the trailer
 // is, so no body can pass for one. Earlier releases see only the body's part of a piece, and so take the body alone.
@@ -28,6 +30,8 @@ const (
 	kindType
 	kindReplyTo
 	kindChoice
+
+	kindKeyHash = 0x7f // see [Trailer.WithKey]
 )
 
 // TrailerOf takes fields that have passed their Check.
@@ -46,6 +50,25 @@ func TrailerOf(f *mail.Fields) Trailer {
 		add(kindChoice, choice)
 	}
 	return Trailer(b)
+}
+
+// WithKey adds a hash of an offer's idempotency key, if it has one. Unlike a tag, that is the same under any keys of the sender.
+// It leaves out the destination's name at the end of a key, so all the letters of an alert have one trailer.
+func (t Trailer) WithKey(o *mail.Offer) Trailer {
+	if o.IdempotencyKey == "" {
+		return t
+	}
+	key, named := strings.CutSuffix(o.IdempotencyKey, " "+string(o.To))
+	sum := sha256.Sum256(wire.AppendBool([]byte(key), named))
+	return t + Trailer(wire.AppendBytes([]byte{kindKeyHash}, sum[:8]))
+}
+
+// HasKey reports whether it has such a hash. No letter of 9ca07a8 has.
+func (t Trailer) HasKey() (has bool) {
+	for r := wire.NewReader([]byte(t)); r.Len() > 0; r.Bytes(r.Len()) {
+		has = r.Byte() == kindKeyHash
+	}
+	return has
 }
 
 // Personal reports whether the letter is for a person.

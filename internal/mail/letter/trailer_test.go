@@ -31,7 +31,7 @@ func TestEveryCutOfABodyAndItsFieldsFitsAndSurvives(t *testing.T) {
 	open.Person = ""
 	for _, f := range []mail.Fields{{}, {Type: "a/b"}, {Person: "ana"}, open, largestFields()} {
 		trailer := TrailerOf(&f)
-		if err := f.Check(); err != nil || len(trailer) > MaxTrailer {
+		if err := f.Check(); err != nil || len(trailer.WithKey(&mail.Offer{IdempotencyKey: "key"})) > MaxTrailer {
 			t.Fatal(len(trailer), err)
 		}
 		for _, size := range []int{0, 1, PieceSize - 5, PieceSize - 1, PieceSize, PieceSize + 1, mail.MaxBody} {

@@ -18,9 +18,11 @@ func (o *Outbox) shareBodies(now time.Duration) {
 		shared, found := o.author.Shared(m.shared)
 		if lostAt, was := o.disowned.at[m.shared.lostID()]; was && o.log.Key(number).Less(o.log.Key(lostAt)) {
 			delete(o.byNumber, number)
-		} else if m.sharedBody, m.trailer = shared.Body, shared.Trailer; !found {
+		} else if !found {
 			lost[m.shared] = true
 			delete(o.byNumber, number)
+		} else { // one that an earlier release wrote has no hash of its key, and its pieces may be under way
+			m.sharedBody, m.trailer = shared.Body, shared.Trailer[:min(len(shared.Trailer), max(0, m.size-len(shared.Body)))]
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(lost)) {
