@@ -94,25 +94,17 @@ func TestAnOldFolderBringsBackNothingThatWasRevoked(t *testing.T) {
 	m.kill()
 	check(t, os.CopyFS(image, os.DirFS(m.dir)))
 
-	reopen := func() {
-		var err error
-		m.api, err = client.Open(m.dir)
-		check(t, err)
-	}
 	m.edit(folder.SettingsFile, table, "")
 	m.edit(folder.TokenFile, owners, folder.NewToken())
-	reopen()
+	m.rereadToken()
 	m.start()
 	m.do("person", "renew", "ana")
 	m.do("token", "revoke", "phone")
 	m.do("send", friend.name, "all before this has its copy", "--wait")
 	m.kill()
-	check(t, errors.Join(os.RemoveAll(m.dir), os.RemoveAll(filepath.Join(image, folder.DataDir)), os.CopyFS(m.dir, os.DirFS(image))))
-	m.process = exec.Command(binary, "run", "--dir", m.dir)
-	m.process.Stderr = &m.log
-	check(t, m.process.Start())
+	m.runFrom(image)
 	eventually(t, "a new token for the owner", func() bool { _, token := m.access(); return token != owners })
-	reopen()
+	m.rereadToken()
 	friend.do("send", m.name, "the test is positive", "--wait")
 	for i, token := range revoked {
 		if code := codeOf(address, token); code != http.StatusUnauthorized {
@@ -131,4 +123,40 @@ func TestAnOldFolderBringsBackNothingThatWasRevoked(t *testing.T) {
 	m.edit(folder.SettingsFile, "[[friend]]", table+"[[friend]]")
 	check(t, m.api.Reload(t.Context()))
 	eventually(t, "the forward that was added again", func() bool { return strings.Contains(leaked.String(), "positive") })
+}
+
+func TestATokenThatTheNodeWroteStaysReplacedToo(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	m, friend := members[0], members[1]
+	for range 2 {
+		_, old := m.access()
+		image := t.TempDir()
+		m.kill()
+		check(t, os.CopyFS(image, os.DirFS(m.dir)))
+		m.edit(folder.TokenFile, old, folder.NewToken())
+		m.rereadToken()
+		m.start()
+		m.do("send", friend.name, "all before this has its copy", "--wait")
+		m.kill()
+		m.runFrom(image)
+		eventually(t, "a new token for the owner", func() bool { _, token := m.access(); return token != old })
+		m.rereadToken()
+		friend.do("send", m.name, "hello", "--wait")
+	}
+}
+
+// rereadToken follows a change of the owner's token.
+func (m *member) rereadToken() {
+	var err error
+	m.api, err = client.Open(m.dir)
+	check(m.t, err)
+}
+
+// runFrom starts the node on an old copy of its folder, with no data.
+func (m *member) runFrom(image string) {
+	check(m.t, errors.Join(os.RemoveAll(m.dir), os.RemoveAll(filepath.Join(image, folder.DataDir)), os.CopyFS(m.dir, os.DirFS(image))))
+	m.process = exec.Command(binary, "run", "--dir", m.dir)
+	m.process.Stderr = &m.log
+	check(m.t, m.process.Start())
 }

@@ -71,11 +71,15 @@ func overWebSocket(w http.ResponseWriter, r *http.Request, flow func(context.Con
 
 func (s *server) subscribe(given *bookmarks, carry carrier) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if sub, err := s.readSubscription(r, given); err != nil {
+		sub, err := s.readSubscription(r, given)
+		if err != nil {
 			refuse(w, err)
-		} else {
-			carry(w, r, sub.flow)
+			return
 		}
+		if sub.topics[1] != nil {
+			defer s.streams.add(sub, deskOf(r))()
+		}
+		carry(w, r, sub.flow)
 	}
 }
 

@@ -21,6 +21,8 @@ type subscription struct {
 	given      *bookmarks
 	subscriber uint64 // tells apart tokens, people and sets of topics
 	from       int64  // what it was given before this Unix time is left out
+
+	idle chan struct{} // has a value while nothing is unsent, and to take that makes it read again
 }
 
 // A notification also says whether it is shown out of the inbox's order, as a [mail.Message] does.
@@ -213,6 +215,7 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 			return
 		}
 		select {
+		case s.idle <- struct{}{}:
 		case <-ctx.Done():
 		case <-grown[0]:
 		case <-grown[1]:

@@ -17,7 +17,7 @@ const rereadPause = 2 * time.Second
 // latest is the last good settings. All boots share it, and take from it whatever a reload can change.
 type latest struct {
 	atomic.Pointer[folder.Node]
-	ownersPass access.Pass   // of the token with which the process started
+	ownersPass atomic.Uint64 // the [access.Pass] of the token that the process read or last wrote
 	unread     chan struct{} // a read has failed
 }
 

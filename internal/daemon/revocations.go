@@ -52,6 +52,12 @@ func (p *passes) unlessUnread(grant *access.Grant, pass access.Pass) (*access.Gr
 	return grant, nil
 }
 
+// readAllTokens is for a boot whose owner's token is the one in the folder.
+func (d *daemon) readAllTokens() {
+	d.latest.ownersPass.Store(uint64(access.DigestOf(d.settings.Token).Pass()))
+	d.readTokens()
+}
+
 // readTokens leaves out those that cannot be read, as that is no reason to stop mail.
 func (d *daemon) readTokens() {
 	files := folder.ReadTokens(d.options.Dir)
@@ -69,7 +75,7 @@ func (d *daemon) readTokens() {
 func (d *daemon) seePasses(ofForwards string) {
 	files := d.passes.tokens.Load()
 	present := files.Places()
-	present[d.latest.ownersPass] = access.ByHand
+	present[access.Pass(d.latest.ownersPass.Load())] = access.ByHand
 	for _, f := range d.latest.Load().Forwards {
 		present[f.Pass()] = ofForwards
 	}
