@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
 )
@@ -46,4 +47,17 @@ func TestBulletinsAreSavedAtAStop(t *testing.T) {
 	check(t, office.end(syscall.SIGTERM))
 	office.start()
 	office.expectBulletins("leave the shore")
+}
+
+// The file may be outdated, if the disk failed before the stop.
+func TestAStartGivesFriendsAMomentBeforeItShowsBulletins(t *testing.T) {
+	t.Parallel()
+	office, _ := senderAndHome(t)
+	office.do("bulletin", "leave the shore")
+	office.kill()
+	began := time.Now()
+	office.start()
+	if office.expectBulletins("leave the shore"); time.Since(began) < 2*time.Second {
+		t.Error("it did not wait")
+	}
 }

@@ -28,6 +28,8 @@ const (
 	bulletinsRoom = 128 << 10
 	// The file has the time of day, so it is saved again within this time once that has been set by more than this.
 	clockCheck = 5 * time.Second
+	// For this long after the file is loaded, calls wait for a friend to bring it up to date.
+	checkPatience = 2 * time.Second
 )
 
 // bulletins keep the core's board through a change of core, a boot and a restart.
@@ -36,6 +38,7 @@ type bulletins struct {
 	unread  error  // why the file has not been read, so that it may not be written
 	standIn standIn
 	run     uint64
+	checkBy time.Time // see awaitCheck
 	permits []identity.Permit
 	growth  growth
 	unsaved chan struct{}
@@ -115,6 +118,18 @@ func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 	d.bulletins.standIn.early = nil
 	d.permit(now, d.bulletins.permits)
 	board.Changed = d.bulletins.changed
+	if d.bulletins.checkBy.IsZero() {
+		d.bulletins.checkBy = time.Now().Add(checkPatience)
+	}
+}
+
+// awaitCheck gives friends a moment after a start. If the disk had failed, the file lacks changes that this node has shown.
+func (d *daemon) awaitCheck() {
+	waits := false
+	look := func() { waits = time.Now().Before(d.bulletins.checkBy) && d.core.Bulletins().Unchecked(d.clock.Now()) }
+	for d.locked(look) && waits {
+		time.Sleep(checkPatience / 100)
+	}
 }
 
 func (d *daemon) saveBulletins() error {
@@ -217,6 +232,7 @@ func (d *daemon) changeOwn(now time.Duration, change func(*bulletin.Board, time.
 
 // issue makes a change to this node's own bulletins, unless neither its disk nor a friend could take that.
 func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err error) {
+	d.awaitCheck()
 	alone := false
 	d.locked(func() {
 		alone = !slices.ContainsFunc(d.core.Status().Friends, func(f node.FriendStatus) bool { return f.Up })
@@ -253,6 +269,7 @@ func (d *daemon) WithdrawBulletin(id string) error {
 
 // Bulletins shows a change once it is saved, or a crash could take it back.
 func (d *daemon) Bulletins(after string) (page bulletin.Page, err error) {
+	d.awaitCheck()
 	for began := time.Now(); ; {
 		var safe context.Context
 		if !d.event(func(now time.Duration) {

@@ -6,15 +6,15 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A node that has lost its file gets its bulletins back one at a time. Meanwhile it cannot tell whether one that it lacks has ended.
+// A node that has lost its file, or could not write it, gets its bulletins back one at a time. Meanwhile it cannot tell whether one that it lacks has ended.
 
 // longestArrival limits that doubt, as a friend may go off or lie.
 const longestArrival = 2 * time.Minute
 
 // An arrival is what the first friends that were heard have named, and have yet to give.
 type arrival struct {
-	heard   bool
-	until   time.Duration
+	lost    bool          // the file
+	until   time.Duration // or 0 before the first
 	lists   map[wire.ID]bool
 	numbers map[numbered]bool
 }
@@ -26,10 +26,9 @@ type numbered struct {
 
 // beginArrival is called as each friend is heard. A board that had bulletins before the first has not lost its file.
 func (b *Board) beginArrival(now time.Duration) {
-	if !b.arrival.heard && b.Blank() {
-		b.arrival = arrival{until: now + longestArrival, lists: map[wire.ID]bool{}, numbers: map[numbered]bool{}}
+	if b.arrival.until == 0 {
+		b.arrival = arrival{lost: b.Blank(), until: now + longestArrival, lists: map[wire.ID]bool{}, numbers: map[numbered]bool{}}
 	}
-	b.arrival.heard = true
 }
 
 func (a *arrival) hasPlace(now time.Duration) bool {
@@ -37,6 +36,13 @@ func (a *arrival) hasPlace(now time.Duration) bool {
 }
 
 // Arriving reports whether friends are still giving a new board their bulletins.
-func (b *Board) Arriving(now time.Duration) bool {
-	return now < b.arrival.until && len(b.arrival.lists)+len(b.arrival.numbers) > 0
+func (b *Board) Arriving(now time.Duration) bool { return b.arrival.lost && b.arrival.awaited(now) }
+
+func (a *arrival) awaited(now time.Duration) bool {
+	return now < a.until && len(a.lists)+len(a.numbers) > 0
+}
+
+// Unchecked reports whether the board has senders, and no friend has yet brought it up to date.
+func (b *Board) Unchecked(now time.Duration) bool {
+	return len(b.senders) > 0 && (b.arrival.until == 0 || b.arrival.awaited(now))
 }

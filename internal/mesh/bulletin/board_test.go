@@ -404,6 +404,12 @@ func FuzzBoard(f *testing.F) {
 	for _, input := range append(meet(f, 0, sender, board("home")), saved[:len(saved)-8], []byte(page.Cursor), []byte(permit("office").String())) {
 		f.Add(input)
 	}
+	_, said := blackout(f, noon, noon, noon)
+	for _, input := range said {
+		if input[0] == kindWord {
+			f.Add(input)
+		}
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		home := board("home")
 		home.Permit(0, permit("office"))
@@ -412,6 +418,8 @@ func FuzzBoard(f *testing.F) {
 		}
 		home.Hear(0, 0, 1, wire.NewReader(input))
 		home.Load(0, noon, binary.BigEndian.AppendUint64(slices.Clone(input), hash(input)))
+		home.Load(0, noon.Add(8*time.Hour), saved)
+		home.Hear(0, 0, 2, wire.NewReader(input))
 		page, _ := home.Read(0, string(input))
 		for _, b := range page.Bulletins {
 			if string(b.Body) != "true" || b.Left > time.Hour {

@@ -102,6 +102,7 @@ type entry struct {
 	sure     bool
 	borrowed bool  // the guess is a friend's
 	owed     slots // to the friends that lack it
+	word     word
 }
 
 func (e *entry) id() string { return "bulletin-" + hex.EncodeToString(e.label) }

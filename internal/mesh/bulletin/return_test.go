@@ -39,8 +39,8 @@ func TestOnlyAFriendThatStayedOnMendsAGuess(t *testing.T) {
 	meet(t, 0, router, home)
 	expect(t, router, 0, "leave")
 	expect(t, home, 0, "leave")
-	sender, router = restart(sender, 0), restart(router, 8*time.Hour)
-	meet(t, 0, sender, router)
+	home, router = restart(home, 0), restart(router, 8*time.Hour)
+	meet(t, 0, home, router)
 	expect(t, router, 0)
 }
 
@@ -111,7 +111,9 @@ func TestAWitnessKnowsNothingOfAnOutageThatItShared(t *testing.T) {
 	}
 	clinic := office(t, "clinic")
 	send(t, clinic, 0, hour("the bridge is open"))
-	clinic, router := restart(clinic, 1, 8*time.Hour), restart(clinic, 2, 0)
+	router := board("router")
+	meet(t, 0, clinic, router)
+	clinic, router = restart(clinic, 1, 8*time.Hour), restart(router, 2, 0)
 	meet(t, 0, clinic, router)
 	clinic = restart(clinic, 3, 4*time.Hour)
 	for range 4 {

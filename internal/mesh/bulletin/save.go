@@ -58,4 +58,5 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 			b.take(now, b.find(permit.Name.ID()), news, age{counted: a.counted, guessed: a.guessed + off, own: true})
 		}
 	}
+	b.giveWord(now, wall)
 }

@@ -15,6 +15,7 @@ const (
 	kindDigests  = iota // for each sender: its ID, and a digest of all that is held of it
 	kindList            // a permit, whether the friend's list is wanted, and each bulletin's number and age
 	kindBulletin        // its sender's ID, its age, and the bulletin
+	kindWord            // a sender's ID, a bulletin's number, and how long that sender will show it
 )
 
 // sessions have a bit for each friend, which the end of its session clears.
@@ -99,6 +100,11 @@ func (b *Board) next(now time.Duration, slot int) (message []byte, again time.Du
 			}
 		}
 	}
+	for _, s := range b.senders {
+		if message = s.nextWord(now, slot); message != nil {
+			return message, wire.Never
+		}
+	}
 	return nil, again
 }
 
@@ -145,13 +151,16 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 				s.known.set(slot, true)
 				for _, e := range s.entries {
 					e.owed.set(slot, false)
+					delete(b.arrival.lists, id)
 				}
-			} else if (s == nil || len(s.entries) == 0) && b.arrival.hasPlace(now) {
+			} else if (s == nil || len(s.entries) == 0 || s.known == 0) && b.arrival.hasPlace(now) {
 				b.arrival.lists[id] = true
 			}
 		}
 	case kind == kindList:
 		return b.hearList(now, ago, slot, in)
+	case kind == kindWord:
+		b.hearWord(now, ago, slot, in)
 	case kind == kindBulletin:
 		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); s != nil && in.Err() == nil {
 			delete(b.arrival.numbers, numbered{s.id, news.number})
@@ -219,5 +228,8 @@ func (b *Board) Closed(slot int) {
 		s.asked.set(slot, false)
 		s.owesList.set(slot, false)
 		delete(s.passed, slot)
+		for _, e := range s.entries {
+			e.word.told.set(slot, false)
+		}
 	}
 }
