@@ -8,7 +8,7 @@
 
 **Not chosen** (reasoned). A sign inside `data/` would be hidden by a disk that is mounted there, and helps only an owner who empties it.
 
-**Left.** An image with no friend in its settings has nobody to ask, and opens. One of a running machine's memory is like any other image.
+**Left.** An image of a running machine's memory is like any other.
 
 **Tests.** `TestASignOfAnotherBootMayBeAnImages`, `TestAFirstStartThatMayBeAnImagesWaitsForOneFriend`.
 
@@ -23,3 +23,13 @@
 **Fix.** The guard says when a start has become a wait for a friend. From then on offers are refused with the cause, as reads are. An owner who knows that the node never ran gives up its friends, and it opens. Accepting without that would bring the first bug back: the copy and the image have the same files.
 
 **Test.** `TestAFirstStartThatWaitsForAFriendRefusesOffersUntilThatIsGivenUp`.
+
+## An image with no friend opened empty
+
+**Found by** reasoning. It had nobody to ask, but its friends may have been added after the image was taken.
+
+**Fix.** It waits too: for a friend that is added and answers, for one that calls with its copies, or for its owner to give up the node's own name.
+
+**Test.** `TestAFirstStartThatMayBeAnImagesWaitsWithNoFriendToo`.
+
+**Cost.** A node that is to work with no friend needs that command once, if it was prepared elsewhere or before a restart.

@@ -11,8 +11,22 @@ Its owner ends the wait by giving the former friend up, and the node then uses t
 
 **Wrong guess.** Old batches do not come back when a former friend returns beside later ones. 600 random runs of the simulator showed none.
 
-**Left.** A friend that the node removed, and that kept the node's card, knows of no gap. 9ca07a8 is the same. The rule only adds a wait, and is not in the model.
+The rule only adds a wait, and is not in the model.
 
 **Tests.** `TestARestoredNodeDoesNotOpenOnAFormerFriendsCopyAlone`, `TestAShelfSaysThatItLapsedUntilItsOwnerIsBack`.
 
 **Cost.** That wait, and one write of a label at each removal and return.
+
+## A friend that kept the card knew of no gap
+
+**Found by** reasoning, and then shown in the simulator. Only the node had removed the other. 9ca07a8 is the same.
+
+**Fix.** A node already said farewell to a friend that it removed. That now makes the shelf lapse too. A friend that was off calls each minute, and an open node answers a retired caller with a farewell.
+
+**Not chosen** (reasoned). Going by any answer of "stranger". A restored node gives that to the later friend too, whose copy is the good one.
+
+**Left.** A friend that never heard the node between the removal and the ruin. To it and to the restored node, that looks like a node that was ruined at once. Only a wait at every restore would be right in both, with nobody to wait for. It is the limit "A lost place".
+
+**Test.** `TestARestoredNodeDoesNotOpenOnTheCopyOfAFriendThatItRemoved`.
+
+**Cost.** One small datagram a minute to each removed friend that keeps the card.

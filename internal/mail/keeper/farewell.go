@@ -22,6 +22,16 @@ type farewell struct {
 	sent int
 }
 
+// IsFarewell reports whether the frame says, unasked, that its sender has dropped this node. It may be old.
+func (f *Frame) IsFarewell() bool { return f.Kind == Stranger && f.Question == 0 }
+
+// HearFarewell has a shelf lapse, as its owner goes on without it. One that is still a friend asks again, which ends that.
+func (k *Keeper) HearFarewell(from identity.Name) {
+	if s := k.shelf(from); s != nil && s.end > 0 && !s.removed && (s.session == nil || !s.session.behind) {
+		s.left, s.session, k.due = true, nil, 0
+	}
+}
+
 func (k *Keeper) endFarewell(to identity.Name) {
 	k.farewells = slices.DeleteFunc(k.farewells, func(f farewell) bool { return f.to == to })
 }

@@ -42,7 +42,8 @@ func (s *shelf) watch(now time.Duration) (next time.Duration) {
 	case s.writing != nil: // its end would replace the label
 		return wire.Never
 	case !s.removed:
-		l.unlisted, l.lapsed = 0, l.lapsed && (s.session == nil || s.session.behind || !s.session.used)
+		l.unlisted, l.lapsed = 0, (l.lapsed || s.left) && (s.session == nil || s.session.behind || !s.session.used)
+		s.left = false
 	case s.watchEnd == 0:
 		l.lapsed, s.watchEnd = s.end > 0, now+watchLength
 	case now >= s.watchEnd:

@@ -159,6 +159,9 @@ func (b *Box) SafeAlone() bool { return b.log.Copier.SafeAlone() }
 // GiveUp lets a node that is behind do without a friend that it waits for.
 func (b *Box) GiveUp(now time.Duration, friend identity.Name) error {
 	b.wake()
+	if friend == b.self.Certificate.Name && b.log.Guard.OpenFriendless(now, friend) {
+		return nil
+	}
 	return b.log.Guard.GiveUp(now, friend)
 }
 

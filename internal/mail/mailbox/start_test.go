@@ -208,3 +208,22 @@ func TestAFirstStartThatWaitsForAFriendRefusesOffersUntilThatIsGivenUp(t *testin
 		t.Errorf("with its friends given up, an offer gets: %v", err)
 	}
 }
+
+func TestAFirstStartThatMayBeAnImagesWaitsWithNoFriendToo(t *testing.T) {
+	r := newRig(t)
+	r.cut = true
+	r.own.boot(&disk.Memory{}, disk.Origin{New: true, MayHaveRun: true})
+	box := r.own.box
+	box.SetFriends(r.now, nil)
+	r.run(time.Minute)
+	if _, _, err := box.Inbox(r.now, "", 1); err == nil || box.GiveUp(r.now, "far") == nil {
+		t.Fatal("it opens without its owner's word")
+	}
+	if err := box.GiveUp(r.now, r.own.name); err != nil {
+		t.Fatal(err)
+	}
+	r.run(time.Second)
+	if _, _, err := box.Inbox(r.now, "", 1); err != nil {
+		t.Error(err)
+	}
+}

@@ -60,6 +60,13 @@ func (g *Guard) Called(now time.Duration, name identity.Name, held keeper.State)
 	g.friends.askCaller(now, name, retired[name])
 }
 
+// repeatFarewell is for a caller that was retired. It may have been off then, and must not pass its copy off as the latest.
+func (fs *Friends) repeatFarewell(now time.Duration, name identity.Name) {
+	if fs.stance.phase == open && (slices.Contains(fs.former, name) || !fs.retired[name].None()) {
+		fs.office.Send(now, name, post.Upkeep, (&keeper.Frame{Kind: keeper.Stranger}).Encode())
+	}
+}
+
 func (fs *Friends) askCaller(now time.Duration, name identity.Name, retired mark.Mark) {
 	if unknown := fs.roster.friend(name) == nil; fs.befriend(now, name, true) {
 		f := fs.roster.friend(name)

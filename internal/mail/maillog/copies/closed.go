@@ -28,7 +28,7 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 	case g.catchUp != nil && g.catchUp.listenUntil != 0 && g.state.Began(local.Restored):
 		closed.Cause += ", and it listens some seconds for friends that are newer than its backup"
 	case g.catchUp != nil && g.catchUp.onlyOutdated():
-		closed.Cause += ", and only friends that had removed its card have copies, which may be old: connect any friend that it made later. " +
+		closed.Cause += ", and only former friends have copies, which may be old: connect any friend that it made later. " +
 			"If it made none, give those up, and it goes on with their copies"
 	case g.catchUp != nil && g.catchUp.awaitsDisk() && g.origin.Hidden:
 		closed.Cause = "a disk is mounted over the data/ that the node last ran on, and " + g.catchUp.Doubt + ": stop the node, unmount that disk, and run the " +
@@ -37,6 +37,8 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 		closed.Cause = "the disk of data/ is not mounted, and " + g.catchUp.Doubt + mountIt
 	case g.phase == behind && g.origin.Unmounted && !g.origin.Hidden:
 		closed.Cause += ", and the disk of data/ is not mounted (if that is gone for good, delete data.mounted in the node's folder)"
+	case g.needsAWitness() && len(g.roster.friends) == 0:
+		closed.Cause = `its folder may be an image from before its first run: add a friend. If it has never run and is to work alone, give its own name to "voltmesh friend give-up"`
 	case now >= g.StallsAt():
 		closed.Cause = "its folder may be an image from before its first run, which any one friend can tell. If it has never run, give its friends up"
 	case closed.Cause == "":

@@ -158,8 +158,9 @@ func (fs *Friends) Receive(now time.Duration, from identity.Name, frame *keeper.
 			return false
 		}
 		fs.listener.Called(now, from, held)
+		fs.repeatFarewell(now, from)
 	case f == nil || frame.Proof != nil || fs.stance.phase == cloned:
-	case frame.Kind == keeper.Stranger && frame.Question == 0: // it may be old
+	case frame.IsFarewell():
 		fs.askAgain(now, f)
 	case frame.Kind == keeper.Stranger:
 		if frame.Question == f.question && !f.greeted && !f.dropped {
