@@ -31,17 +31,16 @@ func (s *Sender) units() (units []unit, latestCall int) {
 	return units, latestCall
 }
 
-// finished returns the units that nothing needs. The latest roll call outlasts all open ones, or an earlier one would pass for it.
-func (s *Sender) finished(now time.Duration) (finished []unit) {
+// finished returns the units that nothing needs, with the latest roll call last. It also returns that.
+func (s *Sender) finished(now time.Duration) (finished []unit, latest unit) {
 	open := func(a *alert) bool { return s.awaitsAnswers(now, a) && a.cancelled.None() }
 	needed := func(a *alert) bool { return open(a) || s.underWay(a) || s.placesLetters(a) || s.holdsPlace(a) }
 	units, latestCall := s.units()
-	for i, u := range units {
-		if !slices.ContainsFunc(u, needed) && (i != latestCall || !slices.ContainsFunc(s.list, open)) {
-			finished = append(finished, u)
-		}
+	if latestCall >= 0 {
+		latest = units[latestCall]
+		units = append(slices.Delete(units, latestCall, latestCall+1), latest)
 	}
-	return finished
+	return slices.DeleteFunc(units, func(u unit) bool { return slices.ContainsFunc(u, needed) }), latest
 }
 
 func (s *Sender) awaitsAnswers(now time.Duration, a *alert) bool {
@@ -58,7 +57,7 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 	for _, a := range s.list {
 		memory, names = memory+footprint(a.cost, a.size), names+a.size
 	}
-	finished := s.finished(now)
+	finished, latest := s.finished(now)
 	for _, a := range slices.Concat(finished...) {
 		cost += int64(a.cost)
 	}
@@ -67,7 +66,13 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 	}
 	// Nobody may have had time to read the newest.
 	watched := func(a *alert) bool { return now < a.followedUntil && (a.wasRead || a == s.list[len(s.list)-1]) }
+	earlierCall := func(a *alert) bool {
+		return len(a.Ask) > 0 && !slices.Contains(latest, a) && !slices.Contains(spare, a)
+	}
 	for _, u := range finished {
+		if slices.Equal(u, latest) && slices.ContainsFunc(s.list, earlierCall) { // that would pass for it
+			break
+		}
 		old := slices.Index(s.list, u[len(u)-1]) <= len(s.list)-newestAlerts
 		large := cost > s.log.DiskSize()/finishedShare || memory > s.memory
 		if old && (!slices.ContainsFunc(u, wanted) || count > maxAlerts) || names > maxAlertNames || large && !slices.ContainsFunc(u, watched) {

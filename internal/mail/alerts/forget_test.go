@@ -83,3 +83,26 @@ func TestAForgottenAlertLeavesATraceForAWeek(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestTheLatestRollCallOutlastsEveryEarlierOne(t *testing.T) {
+	for _, deadline := range []time.Duration{time.Minute, time.Hour} { // the drill is followed, or cancelled
+		s := newScript(t)
+		s.ask("drill", "safe?", "", deadline)
+		s.cancelAlert("drill")
+		s.ask("real", "safe?", "", time.Minute)
+		if s.Wait(2 * time.Minute); deadline == time.Minute {
+			s.alerts.Alert(s.Now, "drill")
+		}
+		for i := range newestAlerts + 1 {
+			s.starts(alertTo(fmt.Sprint(i), 0))
+			s.takeAll()
+		}
+		if s.alerts.find("drill") == nil || s.alerts.find("real") == nil {
+			t.Error("one is forgotten")
+		}
+		s.Wait(time.Hour)
+		if s.starts(alertTo("last", 0)); len(s.alerts.Questions()) > 0 {
+			t.Error("one is kept")
+		}
+	}
+}

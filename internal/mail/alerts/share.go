@@ -56,7 +56,7 @@ func (s *Sender) mayShare(request *mail.Alert) error {
 			if request.KeyWith != nil && a.FromPerson == request.FromPerson && bytes.Equal(a.Body, request.Body) && request.KeyWith(a.Fields) == a.Key {
 				return errOtherFields
 			}
-		case !a.cancelled.None() && s.MayLackAlerts(): // the request may start a lost alert again, which shared those letters
+		case !a.cancelled.None() && s.MayLackAlerts() && a.number.Term != s.log.Term(): // the request may repeat one that was lost since, and shared those letters
 		case !a.ended.None() && slices.ContainsFunc(request.Names, failed):
 			return errHasFailed
 		}

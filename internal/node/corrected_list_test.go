@@ -1,0 +1,28 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+func TestAnOldLossLetsNoCorrectedListSkipAName(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.lose("home", w.Wipe)
+	w.clinicGoesOff()
+	w.startAlert(urgentAlert("flood", 1))
+	w.cancelAlert("flood")
+	right := urgentAlert("flood", 0)
+	right.ID = "right"
+	var answer error
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		n.StartAlert(now, right, func(_ mail.AlertState, err error) { answer = err })
+	})
+	if w.Run(resumption); !errors.Is(answer, mail.ErrKeyReused) {
+		t.Errorf("a list whose name has failed gets %v", answer)
+	}
+}
