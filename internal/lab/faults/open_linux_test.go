@@ -11,9 +11,6 @@ var open = map[string][]string{
 	"A carried message that was read can be called expired": {
 		"kl26_image_alone_calls_a_read_letter_expired:stated",
 	},
-	"A wrong clock can hide a live bulletin": {
-		"friend_that_stayed_on_mends_no_bulletin:alone",
-	},
 	"Mail can be unknown though the nodes know enough": {
 		"old_ticket_makes_a_letter_unknown:cancel",
 		"backlog_of_an_outage_makes_incoming_mail_unknown",
