@@ -57,9 +57,12 @@ func (c *channel) plug(m *member) *os.File {
 }
 
 func (c *channel) befriend(a, b *member) {
-	for m, friend := range map[*member]*member{a: b, b: a} {
-		m.do("friend", "add", friend.do("friend", "card"), "--address", fmt.Sprintf("kiss:%s/radio?baud=115200&bit_s=%d&mtu=%d", m.dir, c.bitPerS, c.mtu))
-	}
+	c.add(a, b)
+	c.add(b, a)
+}
+
+func (c *channel) add(m, friend *member) {
+	m.do("friend", "add", friend.do("friend", "card"), "--address", fmt.Sprintf("kiss:%s/radio?baud=115200&bit_s=%d&mtu=%d", m.dir, c.bitPerS, c.mtu))
 }
 
 func TestThreeNodesShareARadioChannelAndOneIsUnplugged(t *testing.T) {
@@ -147,4 +150,20 @@ func BenchmarkARadioOfOneKbit(b *testing.B) {
 	b.ReportMetric(first.Seconds(), "s-for-the-first")
 	b.ReportMetric(100*share, "%-when-idle")
 	b.ReportMetric(float64(c.bytes.Load())/float64(b.N), "bytes/letter")
+}
+
+func TestARadioIsHeardThoughNothingIsSentOnIt(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	authority, c := newAuthority(t), &channel{t: t, bitPerS: 38400, mtu: 200}
+	hub := enroll(authority, "hub")
+	c.befriend(hub, enroll(authority, "clinic"))
+	hub.do("announce", authority.do("network", "revoke", "clinic"))
+	clinic := replaceClinic(authority, hub)
+	c.add(clinic, hub)
+	for _, m := range []*member{hub, clinic} {
+		c.plug(m)
+		m.start()
+	}
+	clinic.awaitLink(hub)
 }

@@ -19,7 +19,7 @@ import (
 
 const (
 	reopenPause = time.Second
-	// A device is let go of after this long with nothing to send, which outlasts any link's heartbeat and dials.
+	// A device that no friend has is let go of after this long with nothing to send.
 	unusedAfter = 5 * time.Minute
 	mostQueued  = 64
 )
@@ -44,6 +44,7 @@ type radio struct {
 	address   Address // as last used
 	airtime   airtime
 	accounted bool // the ledger has been read
+	wanted    bool // some friend has it
 	served    bool
 	failure   error
 }
@@ -51,6 +52,32 @@ type radio struct {
 // NewBind makes one that lasts until ctx ends. It calls receive on each radio's own goroutine.
 func NewBind(ctx context.Context, airtime File, receive func(from link.Endpoint, packet []byte)) *Bind {
 	return &Bind{ctx: ctx, receive: receive, ledger: ledger{file: airtime}, radios: map[string]*radio{}}
+}
+
+// Listen keeps these radios open, and no others. Nothing is sent to a friend that is revoked, but its new keys must be heard.
+func (b *Bind) Listen(all []Address) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, r := range b.radios {
+		r.wanted = false
+	}
+	for _, a := range all {
+		b.use(a).wanted = true
+	}
+}
+
+// use needs the mutex.
+func (b *Bind) use(a Address) *radio {
+	r := b.radios[a.Device]
+	if r == nil {
+		r = &radio{queue: make(chan []byte, mostQueued)}
+		b.radios[a.Device] = r
+	}
+	if r.address = a; !r.served {
+		r.served = true
+		go b.serve(r, a)
+	}
+	return r
 }
 
 // Send never waits. It reports false if the endpoint is of another transport.
@@ -61,17 +88,9 @@ func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := b.radios[a.Device]
-	if r == nil {
-		r = &radio{queue: make(chan []byte, mostQueued)}
-		b.radios[a.Device] = r
-	}
+	r := b.use(a)
 	if a.limited() && !r.accounted && len(r.queue) == 0 {
 		r.queue <- nil // has it opened anew, if the limit is new
-	}
-	if r.address = a; !r.served {
-		r.served = true
-		go b.serve(r, a)
 	}
 	switch {
 	case len(r.queue) == mostQueued || r.failure != nil && r.failure != errNoAirtime || a.limited() && !r.accounted:
@@ -100,16 +119,21 @@ func (b *Bind) locked(do func()) {
 	do()
 }
 
-// serve uses a device once. The next packet after that has it opened again.
+// serve opens a device again for as long as it is wanted. After that, the next packet does.
 func (b *Bind) serve(r *radio, a Address) {
-	port, err := open(a)
-	if b.locked(func() { r.failure = err }); err == nil {
-		b.readAccount(r, a)
-		err = b.carry(r, port, a)
-		b.locked(func() { r.failure = err })
+	for again := true; again; {
+		port, err := open(a)
+		if b.locked(func() { r.failure = err }); err == nil {
+			b.readAccount(r, a)
+			err = b.carry(r, port, a)
+			b.locked(func() { r.failure = err })
+		}
+		time.Sleep(reopenPause)
+		b.locked(func() {
+			r.served = r.wanted && b.ctx.Err() == nil
+			again, a = r.served, r.address
+		})
 	}
-	time.Sleep(reopenPause)
-	b.locked(func() { r.served = false })
 }
 
 // open goes by the device's name first. A friend's card can name any file, and merely opening some devices has effects.
