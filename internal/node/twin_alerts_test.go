@@ -152,7 +152,13 @@ func TestAThirdTryKeepsItsOutcomeWhenTheFirstTurnsUp(t *testing.T) {
 	for _, arrived := range []bool{false, true} {
 		w, first := twoTowns(t, 1, 1, 10_000), urgentAlert("storm", crowd)
 		second := first
-		second.ID, second.Names = "second", append([]identity.Name{"another"}, first.Names...)
+		second.ID, second.Names = "second", nil
+		for _, name := range first.Names { // a cancelled letter to a name of the third would have that refused
+			if name != "clinic" {
+				name += "x"
+			}
+			second.Names = append(second.Names, name)
+		}
 		w.clinicGoesOff()
 		w.Kill("h1")
 		w.Run(resumption)

@@ -7,3 +7,4 @@
 **Fix.** It is waived only if the loss came after the cancelled alert began. The name then shows as failed.
 
 **Test.** `TestAnOldLossLetsNoCorrectedListSkipAName`.
+The set-up of `TestAThirdTryKeepsItsOutcomeWhenTheFirstTurnsUp` had such a list accepted. Its tries now share only the name that it judges.
