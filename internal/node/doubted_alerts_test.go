@@ -99,7 +99,6 @@ func TestALargeAlertToOneselfIsLostOrKeptWithItsLetter(t *testing.T) {
 }
 
 func TestAnAlertGoesOutThoughItsSendersDiskFills(t *testing.T) {
-	knownissue.Expect(t, "An alert waits for its sender's disk and friends")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.startUnsent(urgentAlert("flood", crowd))
 	w.SetDiskFull("home", true)
@@ -123,9 +122,7 @@ func TestAnAlertsUnsentNameExpiresThoughAFriendOfItsSenderIsOff(t *testing.T) {
 }
 
 func TestALongAlertWaitsForNoDiskOrFriendOfItsSender(t *testing.T) {
-	const issue = "An alert waits for its sender's disk and friends"
 	t.Run("disk", func(t *testing.T) {
-		knownissue.Expect(t, issue)
 		w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("flood", 2000)
 		w.startUnsent(a)
 		w.SetDiskFull("home", true)
@@ -133,7 +130,7 @@ func TestALongAlertWaitsForNoDiskOrFriendOfItsSender(t *testing.T) {
 		w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
 	})
 	t.Run("friend", func(t *testing.T) {
-		knownissue.Expect(t, issue)
+		knownissue.Expect(t, "An alert waits for its sender's disk and friends")
 		w := twoTowns(t, 1, 2, 10_000)
 		w.Kill("h2")
 		w.startUnsent(urgentAlert("flood", 2000))

@@ -6,8 +6,10 @@
 
 **Fix.** Until a friend has an alert's letter, each batch with a later letter to that name repeats its record, with its number. Whatever spares the later one then spares this. No rule of mail changes: the result is a log in which the letter survived and its notes may not have. Earlier attempts renumbered letters, which changes ids, or sent out of order.
 
-**Cost.** One new kind of record, with no body. It is written for the latest 16 such letters to a name, and only while they have no copy.
+**Cost.** One new kind of record, with no body. It is written only while a letter has no copy. A first form kept to the latest 16 letters to a name, and so could still skip a 17th.
+The limit of 256 alerts bounds it instead: by arithmetic, at most about 25 kB for a later letter.
 
-**Left.** A 17th such letter, and an unfinished alert of 843aa44 whose program had already sent later mail to the name.
+**What no design can mend.** 843aa44 let later mail to a name pass its unfinished alert, and did not record whether that mail had arrived. If it has, the alert can only come out of order or fail.
+It fails at its deadline, and its state says so, which the second promise allows. `TestAnOldAlertThatWasPassedDoesNotArriveLast` pins that. Asking the name first could turn some of those true failures into deliveries, and was not built.
 
 **Test.** `TestAnAlertsLetterKeepsItsPlaceIfDamageSparesALaterOne`, and that seed.

@@ -178,11 +178,12 @@ func (s *Sender) Start(now time.Duration, request *mail.Alert, done func(mail.Al
 		s.drafts[i].done = append(s.drafts[i].done, done)
 		return
 	}
+	s.door.Release(now, request.Names)
 	d := &draft{request: request, calledAt: s.log.Clock(now), done: []func(mail.AlertState, error){done}}
 	switch a := s.findSame(request); {
 	case a.needsNoNames():
 		s.acceptAlert(now, d)
-	case a != nil || len(request.Names) <= fewNames || len(s.drafts) >= maxDrafts:
+	case a != nil || len(request.Names) <= fewNames && !slices.ContainsFunc(request.Names, s.Storing) || len(s.drafts) >= maxDrafts:
 		s.finishDraftsTo(now, request.Names...)
 		s.acceptAlert(now, d)
 	default:
@@ -249,7 +250,7 @@ func (s *Sender) admitAlert(now time.Duration, request *mail.Alert, written int)
 	if err := s.mayShare(request); err != nil {
 		return err
 	}
-	if full, is := errors.AsType[*mail.Busy](s.door.RoomFor(&mail.Offer{Urgent: request.Urgent}, 0)); is {
+	if full, is := errors.AsType[*mail.Busy](s.door.RoomFor(&mail.Offer{Urgent: request.Urgent}, outbox.NeedOf(request.Urgent), 0)); is {
 		return full
 	}
 	spare, err := s.spareAlerts(now, request)
@@ -331,6 +332,10 @@ func (s *Sender) forgetAlert(now time.Duration, a *alert) {
 // Cancel ends an alert for all its names, and answers with the counts that it had. It calls done once, perhaps at once.
 func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState, error)) {
 	a := s.find(id)
+	if i := s.draftOf(id); i >= 0 && a == nil {
+		s.drafts[i].cancels = append(s.drafts[i].cancels, done)
+		return
+	}
 	s.finishDraftsWhere(now, func(d *draft) bool { return d.request.ID == id || a != nil && d.request.Key == a.Key })
 	a = s.find(id)
 	switch {

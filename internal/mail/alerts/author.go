@@ -40,6 +40,11 @@ func (s *Sender) Shared(id outbox.BodyID) (shared outbox.Shared, found bool) {
 	return shared, found
 }
 
+// Storing reports whether a list with that name is still being written.
+func (s *Sender) Storing(to identity.Name) bool {
+	return slices.ContainsFunc(s.drafts, func(d *draft) bool { return !d.list.lacks(to) })
+}
+
 // WriteOwed writes the letters that alerts owe a name.
 func (s *Sender) WriteOwed(now time.Duration, to identity.Name, urgent bool) error {
 	s.finishDraftsTo(now, to)

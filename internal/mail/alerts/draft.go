@@ -13,14 +13,15 @@ import (
 )
 
 // The names of a long list are written a step at a time, and count for nothing until the alert is accepted with the last
-// step. Whatever must come after the alert has the rest written at once.
+// step. Mail and cancels that must come after the alert wait for that. Whatever cannot wait has the rest written at once.
 
 // A draft is a call to start an alert, whose names are being written.
 type draft struct {
 	request  *mail.Alert
 	calledAt time.Duration // on the log's clock
 	done     []func(mail.AlertState, error)
-	list     *alert // for its names
+	cancels  []func(mail.AlertState, error) // that follow as it is accepted
+	list     *alert                         // for its names
 	parts    [][]byte
 	written  []mark.Mark // the first of those
 	cost     int         // of the written
@@ -73,10 +74,15 @@ func (s *Sender) advanceDrafts(now time.Duration) {
 
 // finishDrafts accepts or refuses the first n.
 func (s *Sender) finishDrafts(now time.Duration, n int) {
-	for range n {
-		d := s.drafts[0]
+	finished := slices.Clone(s.drafts[:n])
+	for _, d := range finished {
 		s.drafts, s.live = slices.Delete(s.drafts, 0, 1), s.live-d.cost
 		s.acceptAlert(now, d)
+	}
+	for _, d := range finished {
+		for _, done := range d.cancels {
+			s.Cancel(now, d.request.ID, done)
+		}
 	}
 }
 
@@ -100,6 +106,7 @@ func (s *Sender) finishDraftsTo(now time.Duration, names ...identity.Name) {
 func (s *Sender) refuseDrafts(err error) {
 	for _, d := range s.drafts {
 		s.live -= d.cost
+		d.done = append(d.done, d.cancels...)
 		d.answer(mail.AlertState{}, err)
 	}
 	s.drafts = nil

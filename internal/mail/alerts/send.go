@@ -165,10 +165,11 @@ func (s *Sender) writeTo(now time.Duration, name identity.Name, urgent, unhurrie
 		if r.unsent() && (r.of.ended.None() || r.of == last || s.passedOn(r)) {
 			offer := r.of.offer(name)
 			offer.Urgent = urgent || r.of.hurried()
+			need := outbox.NeedOf(offer.Urgent)
 			if name != s.name { // only the inbox takes a copy of the body
-				offer.Body = nil
+				offer.Body, need = nil, maillog.Owed
 			}
-			if err := s.door.RoomFor(offer, spareLetters); err != nil {
+			if err := s.door.RoomFor(offer, need, spareLetters); err != nil {
 				return err
 			}
 			s.writeLetter(now, r, unhurried)

@@ -18,6 +18,13 @@ func (s *script) letterToFar(id string) *outbox.Letter {
 }
 
 func TestAnAlertsLetterKeepsItsPlaceIfDamageSparesALaterOne(t *testing.T) {
+	for _, between := range []int{0, 100} {
+		keepsItsPlace(t, between)
+	}
+}
+
+// keepsItsPlace has so many other alerts' letters to that name follow it, and be lost with it.
+func keepsItsPlace(t *testing.T, between int) {
 	s := newScript(t)
 	s.absent = true
 	for _, friend := range s.Friends {
@@ -28,10 +35,15 @@ func TestAnAlertsLetterKeepsItsPlaceIfDamageSparesALaterOne(t *testing.T) {
 	a.Names, a.Body = append(a.Names[1:], "far"), make([]byte, 200)
 	s.startAlert(a)
 	s.Wait(time.Minute)
+	_, from := s.Own.Span(disk.Own)
+	for i := range between {
+		s.starts(alertTo(fmt.Sprint(i), 0))
+	}
+	s.Wait(time.Second)
 	_, to := s.Own.Span(disk.Own)
 	number := s.letterToFar("warning").Number()
 	s.offer(1, 1, time.Hour)
-	s.Own.Damage(func(_ string, i uint64) bool { return i == to-1 })
+	s.Own.Damage(func(_ string, i uint64) bool { return from-1 <= i && i < to })
 	for _, friend := range s.Friends {
 		friend.Dark = false
 	}

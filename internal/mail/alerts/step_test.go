@@ -188,8 +188,43 @@ func TestAnAlertToTheNodeItselfIsNotPendingPastItsDeadline(t *testing.T) {
 	s.alertIs("own", "0 unsent, 0 pending, 0 delivered, 1 failed")
 }
 
-func TestALetterToANameOnALongListHoldsUpNoOtherMail(t *testing.T) {
+func TestWhatFollowsALongListHoldsUpNoOtherMail(t *testing.T) {
+	s, _, _ := drafting(t)
+	s.stallFriends()
+	s.alerts.Start(s.Now, alertTo("short", 0), func(mail.AlertState, error) {})
+	s.alerts.Cancel(s.Now, "long", func(mail.AlertState, error) {})
+	_ = s.send(&mail.Offer{To: "far", Urgent: true, Deadline: time.Hour})
+	s.Wait(3 * time.Second)
+	s.backlogIsShort()
+}
+
+func TestALetterThatWaitsForALongListHasItsStateAndItsPlace(t *testing.T) {
+	offer := mail.Offer{To: "far", IdempotencyKey: "k", Body: []byte("1"), Deadline: time.Hour}
+	s, _, _ := drafting(t)
+	_ = s.send(&offer)
+	if _, err := s.outbox.Sent(s.Now, s.outbox.IDOf(&offer)); err == mail.ErrNoSuchID {
+		t.Error(err)
+	}
+	s, _, _ = drafting(t)
+	_ = s.send(&offer)
+	s.starts(alertTo("short", 0))
+	s.Wait(time.Second)
+	if items := s.items(); len(items) < 3 || items[1].Piece[0] != offer.Body[0] {
+		t.Errorf("far is sent %+v", items)
+	}
+}
+
+func TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail(t *testing.T) {
 	knownissue.Expect(t, "Mail to a name on a long list that is still being stored holds up other mail")
+	s, _ := corrected(t)
+	right := alertTo("wrong", 10_000)
+	right.ID = "right"
+	s.alerts.Start(s.Now, right, func(mail.AlertState, error) {})
+	s.alerts.Cancel(s.Now, "wrong", func(mail.AlertState, error) {})
+	s.backlogIsShort()
+}
+
+func TestALetterToANameOnALongListHoldsUpNoOtherMail(t *testing.T) {
 	s, _, _ := drafting(t)
 	if err := s.send(&mail.Offer{To: "far", Deadline: time.Hour}); err != nil {
 		t.Fatal(err)

@@ -52,7 +52,7 @@ func (a *alert) lettersInSlots() (letters int) {
 }
 
 func (s *Sender) writesUnasked(a *alert) bool {
-	return a.ended.None() && (a.short() || s.door.Unsettled() < fewLetters && s.door.Roomy())
+	return a.ended.None() && (a.short() || s.door.Unsettled() < fewLetters && s.door.Roomy() && s.log.Room(outbox.NeedOf(a.Urgent), 0))
 }
 
 func (s *Sender) hasSlot(a *alert) bool {

@@ -26,6 +26,8 @@ type Author interface {
 	Deadline() time.Duration
 	// Shared is like a lookup in a map. It is called before Open too.
 	Shared(BodyID) (Shared, bool)
+	// Storing reports whether WriteOwed would now have to write a long run of records at once, which would hold up all mail.
+	Storing(to identity.Name) bool
 	// WriteOwed writes the letters that must come before a new one to that name.
 	WriteOwed(now time.Duration, to identity.Name, urgent bool) error
 	// MayHaveLost reports whether it may have written a letter with that key, which the log lacks.
@@ -156,7 +158,18 @@ func (d Door) LookUpWay(now time.Duration, offer *mail.Offer) bool {
 }
 
 // RoomFor refuses a letter that the node has no place for, if it has memory for so many spare ones.
-func (d Door) RoomFor(offer *mail.Offer, spare int) error { return d.o.roomPast(offer, spare) }
+func (d Door) RoomFor(offer *mail.Offer, need maillog.Need, spare int) error {
+	return d.o.roomPast(offer, need, spare)
+}
+
+// Release answers the offers to those names that wait for the Author, as it is about to accept later mail for them.
+func (d Door) Release(now time.Duration, names []identity.Name) {
+	for _, name := range names {
+		if waiting := d.o.held.byName[name]; len(waiting) > 0 && waiting[0].behind {
+			d.o.answerHeld(now, name)
+		}
+	}
+}
 
 // Terms say how an Author's letter differs from an offer that is made now.
 type Terms struct {

@@ -15,6 +15,7 @@ func (noAuthor) Open(time.Duration)                                 {}
 func (noAuthor) Advance(time.Duration) time.Duration                { return wire.Never }
 func (noAuthor) Deadline() time.Duration                            { return wire.Never }
 func (noAuthor) Shared(BodyID) (Shared, bool)                       { return Shared{}, false }
+func (noAuthor) Storing(identity.Name) bool                         { return false }
 func (noAuthor) WriteOwed(time.Duration, identity.Name, bool) error { return nil }
 func (noAuthor) MayHaveLost(identity.Name, letter.Key) (Owed, bool) { return Owed{}, false }
 func (noAuthor) Settled(*Letter)                                    {}

@@ -35,6 +35,7 @@ func (o *Outbox) mayLackKeys() bool { return o.forgottenBefore().Term < o.log.Te
 // findOrWrite is find for a letter that may have been lost while its alert was not. The alert would write it again, so
 // it does that now, and the letter is not called unknown.
 func (o *Outbox) findOrWrite(now time.Duration, id string) (*message, error) {
+	o.answerAsked(now, id)
 	m, err := o.find(id)
 	if err != mail.ErrMayBeLost {
 		return m, err

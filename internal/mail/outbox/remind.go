@@ -10,10 +10,7 @@ import (
 
 // An Author can write a lost letter again, but not in its old place. So if damage took such a letter and spared a later one
 // to its name, it could never arrive. Until a friend has it, each batch with a later letter therefore has a reminder of it:
-// its number, and its record once more. That is short, as it has no body.
-
-// mostReminders is how many of the latest such letters to one name are looked after.
-const mostReminders = 16
+// its number, and its record once more. That is short, as it has no body, and the Author limits how many are pending for one name.
 
 // An exposure is a letter that may need reminders, and the last batch that tells of it.
 type exposure struct {
@@ -24,7 +21,7 @@ type exposure struct {
 // expose is for each letter that is queued.
 func (q *queue) expose(m *message) {
 	if m.shared != 0 && m.pending() {
-		q.exposures = append(q.exposures[max(0, len(q.exposures)+1-mostReminders):], exposure{m, m.home})
+		q.exposures = append(q.exposures, exposure{m, m.home})
 	}
 }
 
