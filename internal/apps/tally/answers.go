@@ -15,6 +15,7 @@ type Answers struct {
 	ask    []string
 	sheets sheets
 	others []mail.Recipients // of the alerts besides the one that was asked for
+	names  int               // in those
 }
 
 // A part is one alert of a roll call.
@@ -45,6 +46,9 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 		if q.ID != question.ID {
 			other, unread := n.Alert(now, q.ID)
 			a.others, err = append(a.others, other.Recipients), cmp.Or(err, unread)
+			for _, count := range other.Counts {
+				a.names += count
+			}
 		}
 	}
 	return a, err
@@ -57,6 +61,9 @@ type Progress struct{ Reached, Asking bool }
 func (p Progress) With(state mail.State) Progress {
 	return Progress{p.Reached || state == mail.Delivered, p.Asking || state == mail.Unsent || state == mail.Pending}
 }
+
+// ElsewhereSize is about the most bytes that Elsewhere takes.
+func (a Answers) ElsewhereSize() int { return 64 * a.names }
 
 // Elsewhere returns the progress that the roll call's other alerts have made.
 func (a Answers) Elsewhere() map[identity.Name]Progress {
