@@ -43,6 +43,7 @@ type Register struct {
 	unread  func(place string) bool
 
 	loaded, learnt bool
+	logListsAll    bool // those in force too
 }
 
 type entry struct {
@@ -71,8 +72,18 @@ func (r *Register) Load(text string) {
 	})
 }
 
-// BeginLate is for a node that has run with no register.
-func (r *Register) BeginLate() { r.change(func() { r.entries[unlisted] = entry{1, nowhere} }) }
+// BeginLate is for a node that has run with no register, and comes after See. If one can be saved there, the folder is as an
+// early backup. If not, it may merely have been edited since the last run.
+func (r *Register) BeginLate(savable bool) {
+	r.change(func() {
+		r.entries[unlisted] = entry{1, nowhere}
+		for pass := range r.present {
+			if savable {
+				r.entries[pass] = entry{r.entries[pass].turns, RestoredEarly}
+			}
+		}
+	})
+}
 
 // WithRestored returns a register's text with passes that a restore is about to write, at one of its two places.
 func WithRestored(text string, passes []Pass, place string) string {
@@ -89,8 +100,9 @@ func WithRestored(text string, passes []Pass, place string) string {
 // Learn takes all that the log has of Missing's notes.
 func (r *Register) Learn(notes []mail.Note) {
 	r.change(func() {
-		r.learnt = true
-		for pass, turns := range turnsIn(notes) {
+		logged := turnsIn(notes)
+		r.learnt, r.logListsAll = true, logged[unlisted] > 0
+		for pass, turns := range logged {
 			e := r.entries[pass]
 			r.entries[pass] = entry{max(e.turns, turns), cmp.Or(e.place, unseen)}
 		}
@@ -125,9 +137,9 @@ func (r *Register) change(f func()) {
 			e.turns++
 		case e.place == RestoredEarly && !r.learnt:
 			place = e.place
-		case e.turns == 0 && listsAll && e.place == RestoredEarly:
+		case e.turns == 0 && r.logListsAll && e.place == RestoredEarly:
 			e.turns = 1
-		case e.turns == 0 && listsAll && place == ByHand:
+		case e.turns == 0 && listsAll:
 			e.turns = 2
 		}
 		r.entries[pass] = entry{e.turns, place}

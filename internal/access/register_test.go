@@ -65,10 +65,29 @@ func TestARestoreBringsBackNothingThatHasLeft(t *testing.T) {
 	expect("in the same folder", revoked.Text(), Restored, revoked.Missing(nil), true)
 
 	upgraded := started(t, map[Pass]string{kept: ByHand, newer: ByHand}, "", nil)
-	upgraded.BeginLate()
+	upgraded.BeginLate(true)
 	expect("from before the upgrade", "", RestoredEarly, upgraded.Missing(nil), true)
 	expect("with one that the node had yet to see", "", Restored, upgraded.Missing(nil), false)
 	expect("as the upgrade", "", RestoredEarly, nil, false)
+}
+
+func TestAFolderFromBeforeTheUpgradeBringsBackNothingThatHadLeft(t *testing.T) {
+	const gone, kept = 1, 2
+	upgraded := func(present map[Pass]string, savable bool, log []mail.Note) *Register {
+		r := new(Register)
+		r.See(present, allRead)
+		r.BeginLate(savable)
+		r.Load("")
+		return started(t, present, r.Text(), log) // it is killed before its log opens
+	}
+	old := map[Pass]string{gone: "token-phone", kept: "token-screen"}
+	first := upgraded(map[Pass]string{kept: "token-screen"}, true, nil)
+	if r := upgraded(old, true, first.Missing(nil)); first.Revoked(kept) || r.Revoked(kept) || !r.Revoked(gone) {
+		t.Errorf("the old copy has\n%s", r.Text())
+	}
+	if r := upgraded(old, false, first.Missing(nil)); r.Revoked(gone) {
+		t.Error("an edit is void in a folder that takes no register")
+	}
 }
 
 func FuzzRegister(f *testing.F) {
