@@ -103,6 +103,7 @@ type Message struct {
 type InboxPage struct {
 	Messages []Message `json:"messages"`
 	Cursor   string    `json:"cursor"`
+	Forward  bool      `json:"forward,omitempty"` // the reader is a forward's, which skips what is acknowledged for it
 }
 
 // A Route is the way that one probe took.

@@ -10,9 +10,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/internal/apps/forward"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 func TestSkippingForAForwardTakesOnlyTheRefusedMessage(t *testing.T) {
@@ -29,12 +31,23 @@ func TestSkippingForAForwardTakesOnlyTheRefusedMessage(t *testing.T) {
 	defer server.Close()
 	office, home := officeAndHome(t)
 	home.forwards("pager", "webhook = %q", server.URL)
-	for _, text := range []string{"too large", "one", "two"} {
+	for _, text := range []string{"too large", "one", "two", "too large", "three"} {
 		office.do("send", "home", text, "--wait")
 	}
 	eventually(t, "a warning", func() bool { return home.warns("forward_failing") })
-	home.do("inbox", "--reader", "pager", "--ack")
+	address, token := home.access()
+	laptop := place{t, t.TempDir()}
+	check(t, folder.Save(filepath.Join(laptop.dir, folder.SettingsFile), fmt.Sprintf("api = %q\n", address)))
+	check(t, folder.Save(filepath.Join(laptop.dir, folder.TokenFile), token))
+	if all := laptop.do("inbox", "--reader", "archive", "--ack"); strings.Count(all, "office: ") != 5 {
+		t.Errorf("a reader that is no forward got %q", all)
+	}
+	laptop.do("inbox", "--reader", "pager", "--ack")
 	got.awaits(t, "one;two;")
+	eventually(t, "the next refusal", func() bool { return home.do("inbox", "--reader", "pager") == "office: too large\noffice: three" })
+	home.edit(folder.SettingsFile, "webhook =", "webhock =")
+	home.do("inbox", "--reader", "pager", "--ack")
+	got.awaits(t, "one;two;three;")
 }
 
 func TestEmailReachesAServerThatWantsTLSAPasswordAndAFullGreeting(t *testing.T) {

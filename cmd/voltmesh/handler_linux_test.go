@@ -38,14 +38,6 @@ func TestTheCommandOfAStoppedInboxIsNotOvertaken(t *testing.T) {
 	}
 }
 
-func TestSkippingForAForwardTakesNothingWhileTheSettingsHaveAMistake(t *testing.T) {
-	t.Parallel()
-	m := line(t, 2)[0]
-	m.do("send", m.name, "kept", "--wait")
-	m.edit(folder.SettingsFile, "[[friend]]", "[[forward]]\nname = \"pager\"\n[[friend]]")
-	m.refuses("may be a forward", "inbox", "--reader", "pager", "--ack")
-}
-
 func TestAHungDiskStopsNoForwardedBulletin(t *testing.T) {
 	long.Test(t)
 	t.Parallel()

@@ -116,6 +116,8 @@ func (s *server) inbox(r *http.Request) (any, error) {
 		page = client.InboxPage{Messages: convert(messages, MessageJSON), Cursor: cursor}
 		return len(messages) > 0, err
 	})
+	reader, _ := readerParameter(r) // inboxOf has checked it
+	page.Forward = r.Form.Has("reader") && deskOf(r).IsForward(reader)
 	return page, err
 }
 

@@ -19,6 +19,8 @@ import (
 // keepAlive is ntfy's own pace. Its phone app gives up on a stream that is silent for much longer.
 const keepAlive = 45 * time.Second
 
+const topicsPath = "/{topics}/"
+
 var subscriberSeed = maphash.MakeSeed()
 
 // ntfyRoutes are the part of ntfy's API by which its apps subscribe. They are not in docs/openapi.yaml.
@@ -30,7 +32,7 @@ func (s *server) ntfyRoutes() (routes []route) {
 		"ws":   s.subscribe(given, overWebSocket),
 		"auth": s.serve(http.StatusOK, func(*http.Request) (any, error) { return map[string]bool{"success": true}, nil }),
 	} {
-		routes = append(routes, route{http.MethodGet, "/{topics}/" + format, access.Read | access.Person, handler, nil})
+		routes = append(routes, route{http.MethodGet, topicsPath + format, access.Read | access.Person, handler, nil})
 	}
 	return s.atDesks(routes)
 }
@@ -76,7 +78,7 @@ func (s *server) subscribe(given *bookmarks, carry carrier) http.HandlerFunc {
 			refuse(w, err)
 			return
 		}
-		if sub.topics[1] != nil {
+		if sub.topics[1] != nil && sub.topics[1].growth != nil {
 			defer s.streams.add(sub, deskOf(r))()
 		}
 		carry(w, r, sub.flow)
@@ -92,17 +94,19 @@ func (s *server) readSubscription(r *http.Request, given *bookmarks) (sub *subsc
 	if sub.once, err = boolParameter(r, "poll"); err != nil {
 		return nil, err
 	}
+	var closed error
 	for name := range strings.SplitSeq(sub.names, ",") {
 		switch name {
 		case "bulletins":
 			sub.topics[0] = s.bulletinTopic()
 		case "mail":
-			if sub.topics[1], err = s.mailTopic(r); err != nil {
-				return nil, err
-			}
+			sub.topics[1], closed = s.mailTopic(r)
 		default:
 			return nil, refusal(http.StatusNotFound, "no_such_call", "there is no topic %.80q: the topics are mail and bulletins", name)
 		}
+	}
+	if closed != nil && (sub.once || sub.topics[0] == nil || !passes(closed)) {
+		return nil, closed
 	}
 	for _, t := range sub.topics { // once the answer has begun, a refusal would look like no mail
 		if t != nil && sub.once {
@@ -111,13 +115,20 @@ func (s *server) readSubscription(r *http.Request, given *bookmarks) (sub *subsc
 			}
 		}
 	}
-	since := r.Form.Get("since")
-	if unix, err := strconv.ParseInt(since, 10, 64); err == nil {
-		return sub, sub.skipUntil(unix)
-	} else if ago, err := ParseDuration(since); err == nil {
-		return sub, sub.skipUntil(time.Now().Add(-ago).Unix())
-	} else if since != "all" && (since != "" || !sub.once) {
-		return sub, sub.skip(since)
+	err = sub.beginAt(r.Form.Get("since"))
+	if closed != nil {
+		sub.topics[1] = s.closedMailTopic(r)
 	}
-	return sub, nil
+	return sub, err
+}
+
+func (s *subscription) beginAt(since string) error {
+	if unix, err := strconv.ParseInt(since, 10, 64); err == nil {
+		return s.skipUntil(unix)
+	} else if ago, err := ParseDuration(since); err == nil {
+		return s.skipUntil(time.Now().Add(-ago).Unix())
+	} else if since != "all" && (since != "" || !s.once) {
+		return s.skip(since)
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"harborline.example/voltmesh/client"
@@ -34,7 +35,7 @@ func (s *server) atDesks(routes []route) []route {
 		routes[i].parameters = append(slices.Clip(route.parameters), "person")
 		routes[i].handler = func(w http.ResponseWriter, r *http.Request) {
 			desk, err := s.awaitDesk(r, route)
-			if errors.Is(err, mail.ErrCatchingUp) && route.pattern == "/v1/bulletins" { // warnings do not wait for mail
+			if errors.Is(err, mail.ErrCatchingUp) && (route.pattern == "/v1/bulletins" || strings.HasPrefix(route.pattern, topicsPath)) { // warnings do not wait for mail
 				err = nil
 			}
 			if err != nil {

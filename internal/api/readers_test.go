@@ -15,6 +15,7 @@ func (f *fake) InboxOf(_ identity.Name, after string, limit int) ([]mail.Message
 	return f.Inbox(after, limit)
 }
 func (f *fake) AddReader(identity.Name) error    { return f.err }
+func (f *fake) IsForward(identity.Name) bool     { return false }
 func (f *fake) RemoveReader(identity.Name) error { return f.err }
 
 func (f failing) InboxOf(_ identity.Name, after string, limit int) ([]mail.Message, string, error) {

@@ -1,15 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
+	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // A subscription shows a phone what is in the inbox and in force. It acknowledges nothing.
@@ -40,7 +44,7 @@ func (n notification) event() forward.Notification {
 }
 
 type topic struct {
-	growth func() <-chan struct{}
+	growth func() <-chan struct{} // nil for closed mail
 	read   func(after string) (_ []notification, cursor string, _ error)
 
 	before, cursor string
@@ -79,7 +83,16 @@ func (s *server) bulletinTopic() *topic {
 
 // mailTopic reads one message at a time, and keeps only its notification. So a phone that stalls holds a few kB.
 func (s *server) mailTopic(r *http.Request) (*topic, error) {
+	if r.Context().Value(deskKey{}) == nil {
+		return nil, &mail.Closed{Cause: "its people are not known yet"}
+	}
 	look, err := s.inboxOf(r)
+	if err == nil {
+		_, _, err = look(1)
+	}
+	if err != nil {
+		return nil, err
+	}
 	return &topic{growth: deskOf(r).InboxGrowth, read: func(after string) (list []notification, _ string, _ error) {
 		r.Form.Set("after", after)
 		messages, cursor, err := look(1)
@@ -87,7 +100,18 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 			list = append(list, notification{forward.OfMessage(MessageJSON(m)).Notification("mail"), m.Ahead, m.Behind})
 		}
 		return list, cursor, err
-	}}, err
+	}}, nil
+}
+
+// closedMailTopic lets bulletins pass meanwhile. It ends the stream once the mail is open, and the client then says where it stands.
+func (s *server) closedMailTopic(r *http.Request) *topic {
+	return &topic{read: func(string) ([]notification, string, error) {
+		desk, err := s.deskFor(r)
+		if err == nil {
+			_, _, err = desk.InboxOf(readers.Default, "", 1)
+		}
+		return nil, "", cmp.Or(err, io.EOF)
+	}}
 }
 
 // skipUntil passes what is known to have been here before a Unix time. A notification's own time is that of its sending,
@@ -189,7 +213,9 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 			if t == nil {
 				continue
 			}
-			grown[i] = t.growth()
+			if t.growth != nil {
+				grown[i] = t.growth()
+			}
 			if len(t.unsent) == 0 {
 				if err := t.advance(); err != nil && (s.once || !passes(err)) {
 					return

@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"errors"
+	"slices"
 
 	"harborline.example/voltmesh/internal/apps/forward"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
@@ -36,6 +38,10 @@ func (d desk) forwardsOf() (hers []readers.Forward) {
 		}
 	}
 	return hers
+}
+
+func (d desk) IsForward(reader identity.Name) bool {
+	return slices.ContainsFunc(d.forwardsOf(), func(f readers.Forward) bool { return f.Name == reader })
 }
 
 func (d desk) isServedBy(f folder.Forward) bool {

@@ -84,7 +84,10 @@ func (d *daemon) RemovePerson(name identity.Name) error {
 		return err
 	}
 	err = d.change(hers.remove)
-	if d.passes.grants.Interrupt(hers.Name); err != nil { // she may be gone all the same
+	if err == nil || errors.Is(d.read(hers.present), mail.ErrNoSuchPerson) { // she may be gone all the same
+		d.passes.grants.Interrupt(hers.Name)
+	}
+	if err != nil {
 		return err
 	}
 	return d.people.shelf.Erase(hers.Tray)

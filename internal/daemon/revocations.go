@@ -13,6 +13,7 @@ import (
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mailbox"
 )
 
 // passes are the tokens, and what is revoked. All boots share them.
@@ -89,7 +90,7 @@ func (d *daemon) enforce() {
 	p.grants.Replace(slices.DeleteFunc(slices.Clone(files.Tokens), p.revoked), func(t access.Token) bool {
 		return files.Failure != nil && !p.revoked(t)
 	})
-	if p.register.Revoked(access.DigestOf(d.settings.Token).Pass()) && d.core != nil {
+	if d.ownersTokenIsVoid() && d.core != nil {
 		d.end()
 		d.stop(errOldToken)
 	}
@@ -108,10 +109,37 @@ func (d *daemon) heedLog(now time.Duration) error {
 	notes, err := d.loggedRevocations(now)
 	if err == nil {
 		d.heededTerm = term
-		d.passes.register.Learn(notes)
+		before := d.voidTokens()
+		if d.passes.register.Learn(notes); d.voidTokens() > before {
+			d.voidUntil = now + 1
+		}
 		d.enforce()
 	}
 	return err
+}
+
+// voidTokens counts those of the folder that are revoked.
+func (d *daemon) voidTokens() (n int) {
+	for _, t := range d.passes.tokens.Load().Tokens {
+		if d.passes.revoked(t) {
+			n++
+		}
+	}
+	if d.ownersTokenIsVoid() {
+		n++
+	}
+	return n
+}
+
+func (d *daemon) ownersTokenIsVoid() bool {
+	return d.passes.register.Revoked(access.DigestOf(d.settings.Token).Pass())
+}
+
+var _ mailbox.Doorkeeper = host{}
+
+func (h host) RevokedSince(now, since time.Duration) bool {
+	h.d.heedLog(now)
+	return since < h.d.voidUntil
 }
 
 func (d *daemon) loggedRevocations(now time.Duration) ([]mail.Note, error) {

@@ -5,4 +5,11 @@
 - **Cause.** In a folder that still had its register, what a restore wrote looked like the owner's own hand. And the log knew only of what this program had seen leave.
 - **Fix.** A restore marks what it writes in the register. A node that has run with no register also logs what is in force. What a backup from before then has, and such a log lacks, is void.
 - **Test.** `TestARestoreBringsBackNothingThatHasLeft`, `TestARestoreIntoItsOwnFolderRevivesNoForward`.
-- **Cost.** A few small notes at the upgrade. A copy of the whole folder from before it still brings back what was revoked before it: to void that would also void each edit in a folder where the node cannot save its register.
+- **Cost.** A few small notes at the upgrade.
+
+## A copy of the whole folder from before the upgrade still did
+
+- **Cause.** Such a folder has no register, and neither has one where the node cannot save it. An edit in the second must count.
+- **Fix.** A start tries to make the file. If it can, the folder counts as an early backup. The log of an upgraded node now lists all tokens in force.
+- **Test.** `TestAFolderFromBeforeTheUpgradeBringsBackNothingThatHadLeft`.
+- **Cost.** A note for each token. Whoever deletes `revocations` and adds a token while the node is off must add it again.

@@ -175,6 +175,16 @@ func MakeDir(dir string) error {
 	return SyncDir(filepath.Dir(dir))
 }
 
+// makeOwnersDir gives a new folder to the owner of the one that it is in, as Save does a file.
+func makeOwnersDir(dir string) error {
+	err := MakeDir(dir)
+	if parent, unknown := os.Stat(filepath.Dir(dir)); err == nil && unknown == nil && os.Geteuid() == 0 {
+		uid, gid := ownerOf(parent)
+		os.Lchown(dir, uid, gid) // a memory stick may have no owners
+	}
+	return err
+}
+
 func formatKey(seed identity.Seed) string { return keyPrefix + hex.EncodeToString(seed[:]) + "\n" }
 
 func readKey(path string) (identity.Seed, error) {

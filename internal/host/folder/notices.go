@@ -133,7 +133,7 @@ func (n Node) saveDataNotices(dir string, notices []identity.Notice) error {
 			if err := CheckOwner(dir, ownerFileOf(n.Membership.Certificate.Name, n.Seed)); err != nil {
 				return nil, err
 			}
-			return nil, MakeDir(data)
+			return nil, makeOwnersDir(data)
 		})
 		return err
 	})

@@ -45,9 +45,22 @@ func (b *Box) refuse(done func(mail.Accepted, error), err error) {
 	done(mail.Accepted{}, err)
 }
 
+// A Doorkeeper is a Host that learns from the open log whom it should not have let in.
+type Doorkeeper interface {
+	// RevokedSince reports whether some client has lost its right since a time. It may read the Box.
+	RevokedSince(now, since time.Duration) bool
+}
+
+func (b *Box) lapsed(now time.Duration, o *earlyOffer) bool {
+	keeper, keeps := b.host.(Doorkeeper)
+	return keeps && keeper.RevokedSince(now, o.at)
+}
+
 func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
 	for ; len(b.earlyOffers) > 0; b.earlyOffers = b.earlyOffers[1:] {
 		switch o := &b.earlyOffers[0]; {
+		case b.outbox != nil && b.lapsed(now, o):
+			b.refuse(o.done, &mail.Closed{Cause: "a token was found to be revoked while the offer waited"})
 		case b.outbox != nil:
 			b.desk.Send(now, o.at, &o.offer, o.done)
 		case b.loading != nil: // it opens by itself

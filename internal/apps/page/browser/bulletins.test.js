@@ -52,3 +52,21 @@ test("a bulletin rings once, outlasts a restart, and can be replaced and withdra
   await see(home, "#bulletins", "Go to the caf");
   assert.deepEqual(complaints, []);
 });
+
+test("a warning whose answer was lost goes out anew once it is over, and only then", async () => {
+  const office = await open("office", phone);
+  office.on("dialog", (dialog) => dialog.accept());
+  await goTo(office, "Alerts");
+  for (const text of ["Over by now", "Still in force"]) {
+    const inForce = async () => (await voltmesh("office", ["bulletins", "--json"])).split("\n").filter((line) => line.includes(btoa(text)));
+    await office.route("**/v1/bulletins?for=*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await office.getByLabel("The warning").fill(text);
+    await office.locator("#bulletin-for").selectOption("7 days");
+    await office.getByRole("button", { name: "Warn everyone" }).press("Enter");
+    await see(office, "#bulletin output", "does not answer");
+    if (text === "Over by now") await voltmesh("office", ["bulletin", "--withdraw", JSON.parse((await inForce())[0] ?? "").id]);
+    await office.getByRole("button", { name: "Warn everyone" }).press("Enter");
+    await see(office, "#bulletin output", "The node has it");
+    assert.equal((await inForce()).length, 1);
+  }
+});

@@ -120,6 +120,20 @@ setInterval(() => {
 /** The last try that had no answer. A second press repeats nothing. */
 let unanswered = { terms: "", key: "" };
 
+/**
+ * Reports whether the try before a repeat went out, and has ended since.
+ * @param {Promise<{ id: string }>} repeat
+ */
+async function isOver(repeat) {
+  try {
+    const { id } = await repeat;
+    return !(await call("GET", "bulletins")).in_force.includes(id);
+  } catch (error) {
+    if (error instanceof Refusal && error.status === 400) return true;
+    throw error;
+  }
+}
+
 const keepTyped = () => localStorage.setItem("bulletin", JSON.stringify([text.value, lifetime.value]));
 const typed = localStorage.getItem("bulletin");
 if (typed) [text.value, lifetime.value] = JSON.parse(typed);
@@ -131,12 +145,17 @@ async function send(replaces = "") {
   if (new Blob([body]).size > most) throw new Error("the bulletin is too long: the limit is 1,000 bytes");
   if (!confirm("Show this on every node of the network, and ring there?")) return "";
   const terms = `${lifetime.value} ${body}`;
-  if (unanswered.terms !== terms) unanswered = { terms, key: newKey() };
+  const repeats = unanswered.terms === terms;
+  if (!repeats) unanswered = { terms, key: newKey() };
   try {
     const path = `bulletins?${lifetime.value && `for=${lifetime.value}s`}`;
-    await (replaces
-      ? call("POST", `${path}&replaces=${replaces}`, { body })
-      : call("POST", path, { body, headers: { "Idempotency-Key": unanswered.key } }));
+    const issue = () => call("POST", path, { body, headers: { "Idempotency-Key": unanswered.key } });
+    if (replaces) await call("POST", `${path}&replaces=${replaces}`, { body });
+    else if (!repeats) await issue();
+    else if (await isOver(issue())) {
+      unanswered.key = newKey();
+      await issue();
+    }
   } catch (error) {
     if (error instanceof Refusal && error.status < 500) unanswered.terms = "";
     throw error;

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/host/folder"
+)
+
+func TestAnOfferThatWaitedForACatchUpFallsWithItsToken(t *testing.T) {
+	t.Parallel()
+	members, image := line(t, 2), t.TempDir()
+	m, friend := members[0], members[1]
+	_, old := m.access()
+	thief := m.api
+	m.kill()
+	check(t, os.CopyFS(image, os.DirFS(m.dir)))
+	m.edit(folder.TokenFile, old, folder.NewToken())
+	m.rereadToken()
+	m.start()
+	m.do("send", friend.name, "before", "--wait")
+	m.kill()
+	ctx, stop := context.WithCancel(t.Context())
+	var offers sync.WaitGroup
+	offers.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			thief.Send(ctx, friend.name, []byte("evacuate"), client.SendOptions{})
+		}
+	})
+	m.runFrom(image)
+	eventually(t, "a new token for the owner", func() bool { _, token := m.access(); return token != old })
+	stop()
+	offers.Wait()
+	m.rereadToken()
+	friend.do("send", m.name, "hello", "--wait")
+	m.do("send", friend.name, "after", "--wait")
+	friend.expectInbox(m.name+": before", m.name+": after")
+}
+
+func TestAPhoneGetsBulletinsWhileItsNodeCatchesUp(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	office, home, away := enroll(authority, "office"), enroll(authority, "home"), enroll(authority, "away")
+	befriend(office, home)
+	befriend(home, away)
+	for _, m := range []*member{office, away, home} {
+		m.start()
+	}
+	home.do("send", "away", "hello", "--wait")
+	office.do("announce", authority.do("network", "allow", "office", "--bulletins"))
+	tokens := []string{home.do("token", "add", "phone", "--can", "read"), home.do("person", "add", "ana")}
+	away.kill()
+	home.kill()
+	check(t, os.RemoveAll(filepath.Join(home.dir, folder.DataDir)))
+	home.start()
+	home.says("catching_up", "waits for away")
+	address, _ := home.access()
+	var phones []*bufio.Scanner
+	for _, token := range tokens {
+		response, err := (&http.Client{Timeout: 2 * time.Minute}).Get("http://:" + strings.TrimSpace(token) + "@" + address + "/mail,bulletins/json")
+		check(t, err)
+		defer response.Body.Close()
+		phones = append(phones, bufio.NewScanner(response.Body))
+	}
+	office.do("bulletin", "leave the shore")
+	for i, phone := range phones {
+		for !strings.Contains(phone.Text(), "leave the shore") {
+			if !phone.Scan() {
+				t.Fatalf("phone %d did not ring: %v", i, phone.Err())
+			}
+		}
+	}
+	away.start()
+	for _, phone := range phones { // each must come again for its mail
+		for phone.Scan() {
+		}
+		check(t, phone.Err())
+	}
+}
