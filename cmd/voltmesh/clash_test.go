@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
@@ -66,4 +67,18 @@ func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
 	hub.log.awaits(t, "has revoked clinic")
 	replaceClinic(backup, hub).start()
 	hub.log.awaits(t, "the link to clinic is up")
+}
+
+func TestARestoredAuthoritysRevocationOutlastsTheKeysThatItForgot(t *testing.T) {
+	knownissue.Expect(t, "A restored authority's revocation can be overruled")
+	authority := newAuthority(t)
+	hub := enroll(authority, "hub")
+	enroll(authority, "clinic")
+	backup := place{t, t.TempDir()}
+	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	stolen := authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic"))
+	hub.do("announce", backup.do("network", "revoke", "clinic"))
+	if _, _, err := hub.try("", "announce", stolen); err == nil {
+		t.Error("keys from before the revocation have the name")
+	}
 }

@@ -7,4 +7,4 @@
 - **Test.** `TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem`.
 - **Cost.** Announcing a notice that really is old now exits 1, as its bytes are the same. A thief with a name's later keys learns that they are revoked.
 - **Not taken.** A higher generation at each repeat of `revoke`: 63 repeats would use up the name.
-- **Left.** A node that has not heard of the forgotten keys yet takes the revocation, and loses it when it does hear. Telling that from a revocation which came before the keys needs notices that name their predecessors, which earlier releases could not pass on.
+- **Left.** A node that has not heard of the forgotten keys yet takes the revocation, and loses it when it does hear. Telling that from a revocation which came before the keys needs notices that name their predecessors, which earlier releases could not pass on. `TestARestoredAuthoritysRevocationOutlastsTheKeysThatItForgot` is expected to fail.

@@ -123,3 +123,40 @@ func TestASlowAcknowledgementLeavesFewMessagesToRepeat(t *testing.T) {
 		}
 	}
 }
+
+// warned has one bulletin and no mail. It calls idle once a forward has nothing to send.
+type warned struct {
+	numbered
+	idle func()
+}
+
+func (warned) Next(identity.Name, string) ([]client.Message, string, error) { return nil, "", nil }
+
+func (warned) BulletinGrowth() <-chan struct{} {
+	always := make(chan struct{})
+	close(always)
+	return always
+}
+
+func (w warned) Bulletins(after string) (bulletin.Page, error) {
+	if after != "" {
+		w.idle()
+		return bulletin.Page{Cursor: after}, nil
+	}
+	return bulletin.Page{Bulletins: []bulletin.Bulletin{{ID: "b"}}, Cursor: "b", Changed: true}, nil
+}
+
+func TestANewServerGetsTheBulletinsInForce(t *testing.T) {
+	got, dir := make(chan string, 3), t.TempDir()
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { got <- r.URL.Path }))
+	defer server.Close()
+	for _, path := range []string{"/old", "/old", "/new"} {
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		to, _ := url.Parse(server.URL + path)
+		Run(ctx, func(folder.Forward) Node { return warned{idle: stop} }, dir, []folder.Forward{{Name: "pager", Webhook: to}})
+	}
+	if len(got) != 2 || <-got != "/old" || <-got != "/new" {
+		t.Error("each server must get it once")
+	}
+}
