@@ -84,6 +84,11 @@ func (m *Memory) Complete(log string) bool {
 	if need := size(w.Append); need > 0 && need > m.Room().Free+FullReserve {
 		return false
 	}
+	for index, record := range w.Replace {
+		if len(m.Read(log, index)) == len(record) {
+			l.records[index-l.first] = record
+		}
+	}
 	l.records, m.used = append(l.records, w.Append...), m.used+size(w.Append)
 	drop := int(max(w.DropBelow, l.first) - l.first)
 	if w.Erase {

@@ -19,3 +19,5 @@
 **What a later tester (a model) found.** On a link of 16 kbit/s, a purge put one photo before an urgent offer and another before its outcome, which took 51 s (`erasure_holds_up_urgent_mail_on_a_slow_link`). A purge now waits four lulls before each such trim. Another tester's urgent text took over 150 s on a radio (`erasing_a_note_stops_urgent_mail_on_a_radio`), so a purge also waits while one trim would take over 10 s. Erased text then stays until an ordinary trim, as at 9ca07a8. Rewriting only the node's own disk would end both, and was not tried. Also, a catch-up from a friend that was off at the removal puts the text back on the disk (`catch_up_puts_a_removed_persons_mail_back_on_the_disk`, open).
 
 A conversation that is erased while the inbox still has its messages stays too, since the purge carries those and freeing them asks for no other (`erased_conversation_stays_on_the_disk`, open).
+
+[A local rewrite](a-purge-copied-all-mail-and-missed-some.md) has since replaced this purge.

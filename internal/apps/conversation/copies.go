@@ -72,19 +72,21 @@ func lineOf(note mail.Note) (l line, ok bool) {
 }
 
 // followNotes keeps the notes up to date until ctx ends. A file with no places may be an earlier release's.
-func (b *Book) followNotes(ctx context.Context, placeless bool) {
+// None up to 9ca07a8 purged what it erased.
+func (b *Book) followNotes(ctx context.Context, placeless, unpurged bool) {
 	for forRoom := time.Duration(0); ctx.Err() == nil; {
 		grown, opened := b.Growth(), b.mailbox.OutcomeGrowth()
 		if placeless {
 			err := b.noteOldErasures()
 			placeless = errors.Is(err, mail.ErrCatchingUp) || errors.Is(err, context.Canceled)
 		}
+		unpurged = unpurged && b.mailbox.Purge() != nil
 		more, err := b.stepNotes()
 		if more && err == nil {
 			continue
 		}
 		switch {
-		case placeless:
+		case placeless, unpurged:
 		case errors.Is(err, mail.ErrDiskFull):
 			awaitFor(ctx, forRoom, grown, nil)
 			forRoom = min(forRoom+retryPause, roomPause-retryPause)

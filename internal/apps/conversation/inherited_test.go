@@ -1,8 +1,11 @@
 package conversation
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
@@ -47,4 +50,17 @@ func TestAnEarlierReleasesHistoryHasRoomBesidesTheBudget(t *testing.T) {
 			t.Error("new history has no limit")
 		})
 	}
+}
+
+func TestWhatAnEarlierReleaseErasedIsPurged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, f := newBook(t)
+		f.arrive("erased")
+		check(t, errors.Join(b.file.create(), b.file.append([]line{copiedTo("1")})))
+		ctx, stop := context.WithCancel(t.Context())
+		go b.reopen().Follow(ctx)
+		if f.do(stop); f.purges != 1 {
+			t.Errorf("%d purges", f.purges)
+		}
+	})
 }

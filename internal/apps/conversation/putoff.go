@@ -61,6 +61,9 @@ func (b *Book) notePutOff() error {
 	} else if err == nil {
 		err = b.mailbox.ChangeNotes(nil, notes)
 	}
+	if err == nil {
+		err = b.mailbox.Purge()
+	}
 	if err != nil {
 		return fmt.Errorf("an erasure may have no note: %v", err)
 	}

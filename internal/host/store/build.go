@@ -27,7 +27,7 @@ func Build(nodeDir string, builder identity.Certificate, suspect bool, fill func
 		if _, err := check(name, disk.Write{Append: records}); err != nil {
 			return err
 		}
-		l, err := s.append(s.log(name), records, false)
+		l, err := s.append(s.log(name), records)
 		s.logs[name] = l
 		return err
 	})

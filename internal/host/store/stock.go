@@ -26,8 +26,9 @@ type stock struct {
 }
 
 type blank struct {
-	path string
-	size int64
+	path  string
+	size  int64
+	clean bool // it is known to have nothing of a segment
 }
 
 func newStock(f files) *stock {
@@ -49,7 +50,7 @@ func holds(path string) int64 {
 }
 
 func (s *stock) add(path string) {
-	b := blank{path, holds(path)}
+	b := blank{path: path, size: holds(path)}
 	s.blanks = append(s.blanks, b)
 	s.bytes.Add(b.size)
 }
@@ -85,6 +86,9 @@ func (s *stock) scrub() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, b := range slices.Backward(s.blanks) {
+		if b.clean {
+			continue
+		}
 		file, err := s.files.open(b.path, 0)
 		if err == nil {
 			if !file.endsAt(0) {
@@ -94,7 +98,7 @@ func (s *stock) scrub() {
 			}
 			file.Close()
 		}
-		if err != nil {
+		if s.blanks[i].clean = err == nil; err != nil {
 			if s.files.release(s.remove(i), 0); exists(b.path) {
 				s.add(b.path)
 			}

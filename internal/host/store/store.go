@@ -137,7 +137,9 @@ func (s *Store) Commit(name string, w disk.Write) {
 		panic("store: a write is already in flight")
 	}
 	r, before := &result{added: w.Append}, s.log(name)
-	s.inFlight[name] = r
+	if s.inFlight[name] = r; w.Replace != nil {
+		s.recent = recent{}
+	}
 	s.writing.Add(1)
 	s.writer.start(func() {
 		r.log, r.dead, r.err = s.write(before, w)

@@ -22,14 +22,14 @@ func (s *Store) write(l log, w disk.Write) (after log, dead []segment, err error
 	if err != nil {
 		return l, nil, err
 	}
-	if w.Purge {
-		s.space.sweep() // what it cannot remove, it tries again
-		s.space.stock.scrub()
+	if w.Replace != nil {
+		after, err = s.purge(l, w.Replace)
+	} else {
+		err = s.space.with(need, func() (err error) {
+			after, dead, err = s.try(l, w)
+			return err
+		})
 	}
-	err = s.space.with(need, func() (err error) {
-		after, dead, err = s.try(l, w)
-		return err
-	})
 	if errors.Is(err, errInDoubt) || errors.Is(err, fs.ErrNotExist) {
 		s.fail(err)
 	}
@@ -76,7 +76,7 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 		after = emptyLog(l.name, l.generation+1)
 		return after, l.allSegments(), s.heads.put(after.head(), true)
 	}
-	appended, err := s.append(l, w.Append, w.Purge)
+	appended, err := s.append(l, w.Append)
 	if err != nil {
 		return l, nil, err
 	}
@@ -101,14 +101,13 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	return appended, nil, nil
 }
 
-// append fills segments one after the other, and syncs each before it begins the next. Records that must lie apart
-// from the earlier ones begin one.
-func (s *Store) append(before log, records [][]byte, apart bool) (log, error) {
+// append fills segments one after the other, and syncs each before it begins the next.
+func (s *Store) append(before log, records [][]byte) (log, error) {
 	l := before
 	for len(records) > 0 {
 		var err error
 		n := s.taken(l, records)
-		if n == 0 || !l.hasTail() || apart && l.next == before.next {
+		if n == 0 || !l.hasTail() {
 			l, err = s.beginSegment(l, records[0])
 			n = max(1, s.taken(l, records))
 		}

@@ -58,3 +58,35 @@ func TestAPurgeOutlastsAFaultAtAnyStep(t *testing.T) {
 		}
 	}
 }
+
+func TestAPurgeNeedsNoFriendAndFollowsANoteThatGoesLater(t *testing.T) {
+	first, later, kept := []byte("erased at once"), []byte("erased later"), []byte("this one stays")
+	w := newWorld()
+	w.change(nil, mail.Note{Key: 1, Data: first}, mail.Note{Key: 2, Data: kept}, mail.Note{Key: 3, Data: later})
+	for _, friend := range w.Friends {
+		friend.Dark = true
+	}
+	w.a.Change(w.Now, []mail.NoteKey{1}, nil, func(error) {})
+	w.a.Purge(w.Now, func(error) {})
+	if w.Wait(time.Minute); w.diskHas(first) || !w.diskHas(later) {
+		t.Fatalf("the disk has the dropped note: %v, and the live one: %v", w.diskHas(first), w.diskHas(later))
+	}
+	for _, friend := range w.Friends { // so they get the blanked batch
+		friend.Dark = false
+		friend.Wipe()
+	}
+	w.Boot(w.Own.Memory, disk.Origin{})
+	w.Wait(time.Minute)
+	w.Boot(&disk.Memory{}, disk.Origin{Suspect: "it is empty"})
+	for range 100 { // trims carry the others, and the erasure
+		w.change([]mail.NoteKey{9}, mail.Note{Key: 9, Data: make([]byte, 3000)})
+	}
+	w.Boot(w.Own.Memory, disk.Origin{})
+	w.Wait(time.Minute)
+	w.change([]mail.NoteKey{3, 9})
+	w.Wait(time.Minute)
+	w.Boot(w.Own.Memory, disk.Origin{})
+	if notes := w.a.Read(w.a.Keys()); w.diskHas(later) || len(notes) != 1 || !bytes.Equal(notes[0].Data, kept) {
+		t.Errorf("the disk has the later one: %v; the notes are %v", w.diskHas(later), notes)
+	}
+}

@@ -45,7 +45,9 @@ func (in *Inbox) countEntry(v *verdict, sign int) {
 	if s.name != in.Name && in.partOf(s) > in.partOf(in.hog) {
 		in.hog = s
 	}
-	in.trays.count(in.Name, v, sign)
+	if in.trays.count(in.Name, v, sign); sign < 0 {
+		in.log.Ended(v.Key)
+	}
 }
 
 // roomFrom sees to it that no other node's mail keeps out everybody's. The source may be nil.

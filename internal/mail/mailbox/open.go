@@ -30,7 +30,7 @@ func (b *Box) load() *loading {
 	l := &loading{clocks: witness.New(b.log)}
 	b.log.Use(l.clocks)
 	l.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, EraAge: l.clocks.EraAge, ClockStart: b.clockStart, TrayOf: b.People().trayOf, Memory: b.memory / 2, Counts: &b.counts}, b.log)
-	l.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Escorts: b.escorts, Wake: b.wake, Serial: b.serial, Inbox: l.inbox, Clocks: l.clocks, FriendEra: b.keeper.Era, HasLeft: b.People().hasLeft, Unasked: b.unasked, HasNotices: b.hasNotices, Memory: b.memory / 2, Counts: &b.counts}, b.log)
+	l.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Escorts: b.escorts, Wake: b.wake, Serial: b.serial, Inbox: l.inbox, Clocks: l.clocks, FriendEra: b.keeper.Era, Unasked: b.unasked, HasNotices: b.hasNotices, Memory: b.memory / 2, Counts: &b.counts}, b.log)
 	l.alerts = alerts.New(alerts.Config{Name: b.self.Certificate.Name, Office: b.office, Outbox: l.outbox}, b.log)
 	l.couriers = courier.New(courier.Config{Surroundings: &b.around, Self: b.self, Office: b.office, Outbox: l.outbox, Inbox: l.inbox, Wake: b.wake}, b.log)
 	l.annex, l.archive = annex.New(b.log), b.importer.NewArchive()
@@ -79,7 +79,6 @@ func (b *Box) open(now time.Duration) {
 	b.inbox.Open(now)
 	b.People().adoptStrays(now)
 	b.passedOnAt = b.People().lastPassedOn(now)
-	b.left, _ = b.People().Left(now) // a store that cannot be read starts again
 	b.outbox.Open(now)
 	b.couriers.Open(now)
 	b.clocks.Boots = b.outbox.BlindBoots()

@@ -99,8 +99,6 @@ func (p People) Left(now time.Duration) (trays []mail.Tray, _ error) {
 	return trays, err
 }
 
-func (p People) hasLeft(tray mail.Tray) bool { return slices.Contains(p.box.left, tray) }
-
 // lastPassedOn is the latest start of a tenancy that followed another, or 0.
 func (p People) lastPassedOn(now time.Duration) (at time.Duration) {
 	notes, _ := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
@@ -159,7 +157,6 @@ func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKe
 		return
 	}
 	both := mail.AfterBoth(done)
-	p.box.left = append(p.box.left, person.Tray)
 	p.box.log.Purge(now)                              // first, so that no crash keeps the removal without it
 	p.box.ChangeNotes(now, drop, nil, func(error) {}) // any that a full disk leaves only take room
 	p.box.ChangeNotes(now, nil, tenancy{Person: mail.Person{Name: person.Name}, left: append(before.left, person.Tray)}.note(), both)

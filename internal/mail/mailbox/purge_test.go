@@ -43,3 +43,24 @@ func TestARemovedPersonsLettersStillGoAndThenLeaveTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestMailThatIsFreedAfterAnErasureLeavesTheLogAndArrivesNoMore(t *testing.T) {
+	r := newRig(t)
+	freed, unread := mail.Offer{To: "pal", IdempotencyKey: "1", Body: []byte("your test was positive"), Deadline: time.Hour}, []byte("not read yet")
+	r.own.box.Send(r.now, freed, func(mail.Accepted, error) {})
+	r.own.box.Send(r.now, mail.Offer{To: "pal", Body: unread, Deadline: time.Hour}, func(mail.Accepted, error) {})
+	r.pal.box.Send(r.now, mail.Offer{To: "far", Body: []byte("still waiting"), Deadline: time.Hour}, func(mail.Accepted, error) {})
+	r.run(time.Minute)
+	r.pal.box.Purge(r.now, func(error) {})
+	r.run(time.Minute)
+	_, cursor, _ := r.pal.box.Inbox(r.now, "", 1)
+	r.pal.box.Ack(r.now, cursor, func(error) {})
+	r.run(time.Minute)
+	stayed := r.pal.diskHas(freed.Body)
+	r.pal.boot(r.pal.Clone(), disk.Origin{})
+	r.own.box.Send(r.now, freed, func(mail.Accepted, error) {})
+	r.run(time.Minute)
+	if got, _, err := r.pal.box.Inbox(r.now, "", 9); stayed || len(got) != 1 || !bytes.Equal(got[0].Body, unread) || !r.pal.diskHas([]byte("still waiting")) {
+		t.Errorf("the freed text stayed: %v; the inbox has %v, %v", stayed, got, err)
+	}
+}

@@ -4,66 +4,174 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/maillog/local"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
-// A purge takes dead records off the disk, however few they are. The disk sets apart all that it has, a round of trims
-// replaces that, and the disk then destroys it. One record asks for this and another says that it is done. A boot
-// that finds only the first begins again.
-type purge struct {
-	asked, done mark.Mark // the keys of the latest such records
-	dead        mark.Mark // the head when this boot last asked
-	upTo        mark.Mark // a key: the round that is under way replaces the batches up to it
+// A text that was written before the latest erasure leaves the node's disk as soon as it is dead. Its record is replaced where it
+// lies, so nothing live moves and no friend is needed. The erasure's record stays in the log for good, since a
+// catch-up brings the texts back. So each opening looks for them again.
+
+const (
+	// A pass reads about so many bytes at a time, and then lets mail have the disk.
+	purgeStep = 128 << 10
+	stepPause = 50 * time.Millisecond
+	// Between two passes it rests for this, and so many times as long as the last one's steps paused.
+	passPause  = 2 * time.Second
+	restFactor = 10
+	// While each pass finds more, as on a disk that takes no replacement, the rest grows up to this.
+	longestBackoff = 30 * time.Second
+)
+
+// A Text is what has become of the one in a record.
+type Text uint8
+
+// The states of a text.
+const (
+	NoText    Text = iota
+	LiveText       // its user will call Ended
+	DyingText      // it must stay for now, and nothing will say for how long
+	DeadText
+)
+
+// A Blanker is a User whose records have texts that people can erase.
+type Blanker interface {
+	// Blank changes nothing. For a dead text it returns a shorter record, which must be true even if all later ones are lost.
+	Blank(record Record) (Text, []byte)
 }
 
-// purgeLulls is how many lulls a purge waits for. Its trims are all full, and one lull can pass while a letter waits for the last of them.
-const purgeLulls = 4
+type purge struct {
+	asked mark.Mark // the key of the latest erasure
+	done  bool      // no further pass is due
+	at    time.Duration
 
-func (p *purge) owed() bool { return p.done.Less(p.asked) }
+	suspects []uint64 // the indexes on the disk that may still have such texts
+	seen     uint64   // and all from this one on
+	backoff  time.Duration
+	pass     *pass
+}
 
-func (p *purge) underWay() bool { return !p.upTo.None() }
+type pass struct {
+	todo    []uint64 // earlier suspects
+	end     uint64   // of the indexes
+	steps   int
+	found   bool              // a cause for another pass
+	replace map[uint64][]byte // waits until the record at ends is Confirmed, like a trim's drop
+	ends    mark.Mark
+}
 
-// Purge has all that is dead at the next Flush removed from the node's disk, and dropped by its friends. It returns
-// the key of the record that keeps this duty.
+// Purge notes an erasure, and returns the key of its record.
 func (l *Log) Purge(now time.Duration) mark.Mark {
 	p := &l.trimmer.purge
-	if !p.owed() {
-		p.asked = l.Append(now, []byte{batch.KindPurge}).Mark
-	}
-	p.dead, p.upTo, l.joined = l.row.Head, mark.Mark{}, false
+	p.asked, p.done, p.at = l.Append(now, []byte{batch.KindPurge}).Mark, false, min(p.at, now+passPause)
 	return p.asked
 }
 
+// Ended says that the text of the record with that key is dead, by a record that is appended before the next Flush.
+func (l *Log) Ended(key mark.Mark) {
+	if p := &l.trimmer.purge; key.Less(p.asked) {
+		p.done = false
+	}
+}
+
 func (t *trimmer) replayPurge(record Record) {
-	switch p := &t.purge; record.Data[0] {
-	case batch.KindPurge:
-		p.asked = mark.Max(p.asked, t.log.Key(record.Mark))
-	case batch.KindPurged:
-		p.done = mark.Max(p.done, t.log.Key(record.Mark))
+	if record.Data[0] == batch.KindPurge {
+		t.purge.asked = mark.Max(t.purge.asked, t.log.Key(record.Mark))
 	}
 }
 
-// advancePurge begins or ends a round. It is called between trims, once the last is Kept.
-func (t *trimmer) advancePurge(now time.Duration) {
+// advancePurge returns when it must be called again with no news.
+func (t *trimmer) advancePurge(now time.Duration) (next time.Duration) {
 	p := &t.purge
-	if !p.owed() || !t.row.Reached(Durable, p.dead) || !t.log.Room(Urgent, batch.Largest) {
-		return
+	if p.asked.None() || p.done && p.pass == nil || t.disk.Failing() || t.disk.Replace != nil {
+		return wire.Never
+	} else if now < p.at {
+		return p.at
 	}
-	if !p.underWay() {
-		p.upTo, t.disk.Purge = t.row.Head, true
-	} else if first, _ := t.log.host.Span(disk.Own); !t.purging() && first >= t.keep {
-		p.done, p.upTo, t.disk.Purge = t.log.AppendLazily(now, []byte{batch.KindPurged}).Mark, mark.Mark{}, true
+	if p.pass == nil {
+		_, end := t.log.host.Span(disk.Own)
+		p.pass, p.suspects, p.done = &pass{todo: p.suspects, end: end, found: !t.row.Reached(Durable, mark.Max(p.asked, t.row.TrimmedAt))}, nil, true
+	}
+	s := p.pass
+	if s.replace == nil {
+		t.planStep(s)
+	}
+	last := len(s.todo) == 0 && p.seen >= s.end
+	if len(s.replace) > 0 && !t.row.Reached(Confirmed, s.ends) {
+		return wire.Never
+	} else if len(s.replace) > 0 || last {
+		t.disk.Replace = s.replace
+	}
+	if s.replace, s.steps, p.at = nil, s.steps+1, now+stepPause; last {
+		if p.backoff = min(p.backoff+passPause, longestBackoff); !s.found {
+			p.backoff = 0
+		}
+		p.pass, p.done, p.at = nil, p.done && !s.found, now+max(passPause, p.backoff)+time.Duration(s.steps)*restFactor*stepPause
+	}
+	return p.at
+}
+
+// planStep leaves a replaced record among the suspects, as only reading it again shows that the disk has done it.
+func (t *trimmer) planStep(s *pass) {
+	p := &t.purge
+	first, _ := t.log.host.Span(disk.Own)
+	p.seen = max(p.seen, first)
+	s.replace, s.ends = map[uint64][]byte{}, mark.Mark{Term: t.row.Head.Term, Place: t.row.Needed}
+	for read := 0; read < purgeStep && (len(s.todo) > 0 || p.seen < s.end); {
+		index := p.seen
+		if len(s.todo) > 0 {
+			index, s.todo = s.todo[0], s.todo[1:]
+		} else {
+			p.seen++
+		}
+		onDisk := t.log.host.Read(disk.Own, index)
+		text, blanked := t.blankOnDisk(onDisk)
+		if blanked != nil {
+			s.replace[index] = blanked
+		}
+		if text != NoText {
+			p.suspects = append(p.suspects, index)
+		}
+		s.found, read = s.found || text > LiveText, read+len(onDisk)+batch.Overhead
 	}
 }
 
-// purging reports whether a round has batches left to replace.
-func (t *trimmer) purging() bool {
-	return t.purge.underWay() && !t.purge.upTo.Less(t.row.Batches[0].Key)
+// blankOnDisk returns the highest state of a batch's texts, and what is to replace it if any is dead. A batch that is not
+// the log's only waits to be dropped, and becomes zeros.
+func (t *trimmer) blankOnDisk(onDisk []byte) (most Text, blanked []byte) {
+	run, body, err := local.ParseOnDisk(onDisk)
+	if err != nil || keeper.IsParcel(run.Mark) {
+		return NoText, nil
+	}
+	i := t.row.Search(t.log.Key(run.Mark))
+	if i == len(t.row.Batches) || t.row.Batches[i].Mark != run.Mark {
+		return DeadText, make([]byte, len(onDisk))
+	}
+	body = t.row.Batches[i].Blank(body, func(record Record) []byte {
+		text, bare := t.blank(record)
+		most = max(most, text)
+		return bare
+	})
+	if body == nil {
+		return most, nil
+	}
+	return most, append(append(make([]byte, 0, len(onDisk)), onDisk[:len(onDisk)-len(body)]...), body...)
 }
 
-// linksAllowPurge reports whether mail could wait for one of its trims, and still be in time.
-func (t *trimmer) linksAllowPurge() bool {
-	const longest = 10 * time.Second
-	return t.copier.TrimTime()/batch.FullSize*time.Duration(min(t.bulk.live(), batch.Largest)) <= longest
+func (t *trimmer) blank(record Record) (Text, []byte) {
+	if !t.log.Key(record.Mark).Less(t.purge.asked) {
+		return NoText, nil
+	}
+	record.Unsafe = t.log.Past.Unsafe.Has(record.Mark)
+	for _, u := range t.users {
+		if blanker, ok := u.(Blanker); ok {
+			if text, bare := blanker.Blank(record); text != NoText {
+				return text, bare
+			}
+		}
+	}
+	return NoText, nil
 }

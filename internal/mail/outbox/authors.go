@@ -96,14 +96,6 @@ func (w *writer) add(m *message) {
 	}
 }
 
-// purgeIfLeft follows the record that ends a letter's body. A removed person's letters still go, and so outlive her purge.
-func (o *Outbox) purgeIfLeft(now time.Duration, m *message) {
-	if author := m.tag.Author(); author.Personal() && o.HasLeft != nil && o.HasLeft(author) {
-		o.log.Join()
-		o.log.Purge(now)
-	}
-}
-
 // DescribeTray fills in the outbox's part of a person's status.
 func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayStatus) {
 	w := o.writer(author)

@@ -35,7 +35,7 @@ const (
 	KindBoot                      // a boot's first record in a term: the boot before it
 	KindWitnessed                 // a place; see Log.Witnessed
 	KindPurge                     // see Log.Purge
-	KindPurged                    // the purges before it are done
+	_                             // no longer written
 	KindLater     = FirstKind - 1 // begins a batch of imported records
 
 	// FirstKind is the lowest kind that is free for the log's users.
@@ -144,6 +144,8 @@ func (h Header) Append(b []byte, first mark.Mark) []byte {
 
 // ReadHeader decodes one.
 func ReadHeader(r *wire.Reader, first mark.Mark) Header {
+	for r.Skip(0) { // see Blanked
+	}
 	return Header{first.Place - min(first.Place, r.Uvarint()), wire.Millis(r), time.UnixMilli(int64(r.Uvarint() % (1 << 48))), mark.Read(r, first)}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/maillog/local"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -228,6 +229,9 @@ func (fs *Friends) post(now time.Duration, requests []*request) {
 			if body == nil { // the store has broken, and the node is about to start again
 				unread = append(unread, r.to)
 				continue
+			}
+			if batch.Blanked(body) {
+				r.Patches, r.spared, r.batch.Enclosed = nil, 0, r.batch.Enclosed&^r.to.bit
 			}
 			if m = fs.secrets.sealBatch(r.Run, body); r.Patches != nil {
 				m, r.whole, r.Patches = fs.secrets.cut(m, body, r.Patches, r.spared == 0), m, nil

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -53,14 +54,18 @@ func (s *Secrets) Ticket(m mark.Mark) mark.Ticket {
 	return mark.Ticket{Mark: m, MAC: uint32(s.MAC('t', m.Append(nil, mark.Mark{})))}
 }
 
-// A batch is sealed only once it is synced, and then never changes. So its run can be its nonce.
+// A batch is sealed only once it is synced, and then changes only by being blanked. Until then its run can be its nonce.
 func nonce(run mark.Run) []byte {
 	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(run.Term)), run.Place)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, run.Boot), uint32(run.Last))
 }
 
 func (s *Secrets) sealBatch(run mark.Run, body []byte) *keeper.Message {
-	return &keeper.Message{Verb: keeper.Batch, Run: run, Sealed: s.cipher.Seal(nil, nonce(run), body, run.Append(nil, mark.Mark{}))}
+	named := run.Append(nil, mark.Mark{})
+	if batch.Blanked(body) {
+		return &keeper.Message{Verb: keeper.Batch, Run: run, Sealed: s.seal('b', batch.Unpadded(body), named...)}
+	}
+	return &keeper.Message{Verb: keeper.Batch, Run: run, Sealed: s.cipher.Seal(nil, nonce(run), body, named)}
 }
 
 // OpenBatch returns the body of a friend's copy, if its seal is genuine.
@@ -68,13 +73,20 @@ func (s *Secrets) OpenBatch(m *keeper.Message) ([]byte, error) {
 	if keeper.IsParcel(m.Run.Mark) {
 		return slices.Clone(m.Sealed), nil // each of its facts has its own seal
 	}
-	return s.cipher.Open(nil, nonce(m.Run), s.mend(m), m.Run.Append(nil, mark.Mark{}))
+	named := m.Run.Append(nil, mark.Mark{})
+	body, err := s.cipher.Open(nil, nonce(m.Run), s.mend(m), named)
+	if err != nil {
+		if r := s.open('b', m.Sealed, named...); r.Err() == nil {
+			return append([]byte{0}, r.Rest()...), nil
+		}
+	}
+	return body, err
 }
 
-// seal is for what has no mark. The nonce comes from the contents, so equal contents seal alike.
-func (s *Secrets) seal(purpose byte, plain []byte) []byte {
-	salt := s.MAC(purpose, plain)
-	return s.cipher.Seal(binary.BigEndian.AppendUint64(nil, salt), saltNonce(purpose, salt), plain, nil)
+// seal is for what no mark determines. The nonce comes from the contents, so equal contents seal alike.
+func (s *Secrets) seal(purpose byte, plain []byte, about ...byte) []byte {
+	salt := s.MAC(purpose, slices.Concat(about, plain))
+	return s.cipher.Seal(binary.BigEndian.AppendUint64(nil, salt), saltNonce(purpose, salt), plain, about)
 }
 
 func saltNonce(purpose byte, salt uint64) []byte {
@@ -82,9 +94,9 @@ func saltNonce(purpose byte, salt uint64) []byte {
 }
 
 // open returns a reader that has failed if the seal is not genuine.
-func (s *Secrets) open(purpose byte, sealed []byte) *wire.Reader {
+func (s *Secrets) open(purpose byte, sealed []byte, about ...byte) *wire.Reader {
 	r := wire.NewReader(sealed)
-	plain, err := s.cipher.Open(nil, saltNonce(purpose, r.Uint64()), r.Rest(), nil)
+	plain, err := s.cipher.Open(nil, saltNonce(purpose, r.Uint64()), r.Rest(), about)
 	r = wire.NewReader(plain)
 	if err != nil {
 		r.Fail()

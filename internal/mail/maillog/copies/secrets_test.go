@@ -20,3 +20,18 @@ func TestOnlyTheOwnerOpensABatchAndOnlyInItsPlace(t *testing.T) {
 		t.Error(string(body), err, stolen, misplaced)
 	}
 }
+
+func TestABlankedBatchHasANonceOfItsOwn(t *testing.T) {
+	owner, run := NewSecrets(identity.NewKeys(identity.Seed{1})), mark.Run{Mark: mark.Mark{Place: 1, Boot: 1}, Last: 2}
+	const shared = "the header and the first records"
+	var earlier string
+	for _, body := range []string{"x" + shared + " one two", "\x00x" + shared + " one", "\x00x" + shared, "\x00" + shared} {
+		m := owner.sealBatch(run, []byte(body))
+		opened, err := owner.OpenBatch(m)
+		_, misplaced := owner.OpenBatch(&keeper.Message{Run: mark.Run{Mark: run.Mark, Last: 3}, Sealed: m.Sealed})
+		if err != nil || string(opened) != body || misplaced == nil || strings.Contains(earlier, string(m.Sealed[10:20])) {
+			t.Errorf("%q opens as %q: %v, %v", body, opened, err, misplaced)
+		}
+		earlier += string(m.Sealed)
+	}
+}

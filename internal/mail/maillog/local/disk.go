@@ -15,11 +15,11 @@ import (
 // A Disk puts a row's batches on the node's own, in order. It never takes one back: after a failure it tries again.
 type Disk struct {
 	State     State
-	Restate   bool          // set by whoever changes that
-	Purge     bool          // for the next write, and no retry of it; see [disk.Write]
-	Boots     past.Lineage  // of the present term
-	Filling   *batch.Batch  // the last batch, while it can take more records
-	FillUntil time.Duration // that batch alone is no cause for a write before this
+	Restate   bool              // set by whoever changes that
+	Replace   map[uint64][]byte // for one write, with no retry; see [disk.Write]
+	Boots     past.Lineage      // of the present term
+	Filling   *batch.Batch      // the last batch, while it can take more records
+	FillUntil time.Duration     // that batch alone is no cause for a write before this
 
 	host    disk.Disk
 	row     *batch.Row
@@ -109,6 +109,7 @@ type commit struct {
 	batches    []*batch.Batch
 	firstIndex uint64
 	restates   bool
+	replaces   bool // so only another write can show that a failure has passed
 	dropBelow  uint64
 }
 
@@ -128,6 +129,11 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 		d.noted, d.noteAt, d.Restate = d.row.Places[batch.Safe], wire.Never, true
 	}
 	switch {
+	case d.Replace != nil && d.inFlight == nil && !d.failing:
+		change := disk.Write{Replace: d.Replace, Provisional: provisional}
+		d.inFlight, d.committedAt, d.Replace = &commit{replaces: true}, now, nil
+		d.host.Commit(disk.Own, change)
+		return d.noteAt
 	case d.inFlight != nil || len(d.unwritten) == 0 && !d.Restate:
 		return d.noteAt
 	case len(d.unwritten) == 1 && d.Filling != nil && !d.Restate && now < d.FillUntil:
@@ -159,7 +165,6 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 		b := d.unwritten[len(c.batches)]
 		c.batches, change.Append, size = append(c.batches, b), append(change.Append, encodeOnDisk(kind, b.Run, b.Body)), size+b.Size
 	}
-	change.Purge, d.Purge = d.Purge, false
 	d.inFlight, d.Filling, d.dropBelow, d.droppedAlone = c, nil, 0, false
 	d.host.Commit(disk.Own, change)
 	return d.noteAt
@@ -170,7 +175,7 @@ func (d *Disk) Synced(now time.Duration, err error, behind bool) {
 	c := d.inFlight
 	d.inFlight, d.failing = nil, err != nil || d.droppedAlone
 	if err != nil {
-		d.Restate, d.retryAt = d.Restate || c.restates, now+retryAfter
+		d.Restate, d.retryAt = d.Restate || c.restates || c.replaces, now+retryAfter
 		d.dropBelow = max(d.dropBelow, c.dropBelow)
 		return
 	}
@@ -191,7 +196,7 @@ func (d *Disk) Synced(now time.Duration, err error, behind bool) {
 
 // Abandon forgets the batches that are not yet on their way to the disk. Nobody has heard of them.
 func (d *Disk) Abandon() {
-	d.scanner = nil
+	d.scanner, d.Replace = nil, nil
 	d.unwritten, d.unsynced, d.Filling, d.dropBelow, d.noteAt = nil, 0, nil, 0, wire.Never
 	if d.inFlight != nil {
 		d.inFlight.batches, d.inFlight.dropBelow = nil, 0

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"iter"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/syndtr/goleveldb/leveldb/util"
+)
+
+// purgeFile is a segment's successor, until it takes that one's name.
+const purgeFile = "purged.new"
+
+// purge writes segments again with some records replaced, and zeros for the dropped ones. Every record keeps its offset, so
+// a read is right with either file, and so is a start after a power cut. A segment that cannot be written stays as it is.
+func (s *Store) purge(l log, replace map[uint64][]byte) (log, error) {
+	if s.secure() != nil || s.replaced() { // the next append reports that
+		return l, nil
+	}
+	s.space.sweep()
+	s.space.stock.scrub()
+	s.files.remove(s.files.path(purgeFile))
+	touched := map[string]bool{}
+	for index := range replace {
+		if l.has(index) {
+			touched[l.segmentOf(index).name] = true
+		}
+	}
+	for _, seg := range l.allSegments() {
+		if !touched[seg.name] && seg.first >= l.first {
+			continue
+		}
+		image := s.purged(seg, l.first, replace)
+		if image == nil || s.space.with(int64(len(image)), func() error { return s.writePurged(image) }) != nil {
+			continue
+		}
+		l.tail.partial = nil
+		if err := s.files.rename(s.files.path(purgeFile), s.files.path(seg.name)); err != nil && exists(s.files.path(purgeFile)) {
+			s.files.remove(s.files.path(purgeFile))
+		} else if err := s.files.syncDir(s.files.dir); err != nil { // an append could go to a file that a power cut takes back
+			return l, inDoubt(err)
+		}
+	}
+	return l, nil
+}
+
+func (s *Store) writePurged(image []byte) error {
+	file, err := s.files.open(s.files.path(purgeFile), os.O_CREATE|os.O_TRUNC)
+	if err == nil {
+		err = writeAndSync(file, image)
+		file.Close()
+	}
+	if err != nil {
+		s.files.remove(s.files.path(purgeFile))
+	}
+	return err
+}
+
+// purged returns a segment's new bytes, or nil if it needs none or cannot be read.
+func (s *Store) purged(seg segment, first uint64, replace map[uint64][]byte) []byte {
+	file, err := s.files.openToRead(s.files.path(seg.name))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	image, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+	if err != nil || !seg.replaceIn(image, first, replace) {
+		return nil
+	}
+	return image
+}
+
+func (s segment) replaceIn(image []byte, first uint64, replace map[uint64][]byte) (changed bool) {
+	for chunks := range chunksOfRecords(image) {
+		var data []byte
+		for _, chunk := range chunks {
+			data = append(data, chunk[chunkHeader:]...)
+		}
+		rest := bytes.NewBuffer(data)
+		l, ok := (&scanner{body: rest, tag: s.tag()}).label()
+		record, next := rest.Bytes(), replace[l.index]
+		if l.index < first {
+			next = make([]byte, len(record))
+		}
+		if !ok || len(next) != len(record) || bytes.Equal(next, record) {
+			continue
+		}
+		copy(record, next)
+		for _, chunk := range chunks {
+			data = data[copy(chunk[chunkHeader:], data):]
+			binary.LittleEndian.PutUint32(chunk, checksum(chunk))
+		}
+		changed = true
+	}
+	return changed
+}
+
+// A chunk's header has its checksum 4, its length 2, and one of these types.
+const (
+	onlyChunk = 1 + iota
+	firstChunk
+	middleChunk
+	lastChunk
+)
+
+func checksum(chunk []byte) uint32 { return util.NewCRC(chunk[chunkHeader-1:]).Value() }
+
+// chunksOfRecords yields where each sound record lies, which the library's reader does not tell.
+func chunksOfRecords(image []byte) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		var chunks [][]byte
+		for block := range slices.Chunk(image, blockSize) {
+			for len(block) >= chunkHeader {
+				size, kind := chunkHeader+int(binary.LittleEndian.Uint16(block[4:])), block[chunkHeader-1]
+				if size > len(block) || checksum(block[:size]) != binary.LittleEndian.Uint32(block) {
+					chunks = nil
+					break
+				}
+				if kind == onlyChunk || kind == firstChunk {
+					chunks = [][]byte{block[:size]}
+				} else if chunks != nil {
+					chunks = append(chunks, block[:size])
+				}
+				if block = block[size:]; chunks != nil && (kind == onlyChunk || kind == lastChunk) {
+					if !yield(chunks) {
+						return
+					}
+					chunks = nil
+				}
+			}
+		}
+	}
+}

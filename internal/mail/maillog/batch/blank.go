@@ -1,0 +1,36 @@
+package batch
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Blanked reports whether a purge has shortened some of a body's records. It then begins with zeros, as no header does.
+func Blanked(body []byte) bool { return len(body) > 0 && body[0] == 0 }
+
+// Unpadded returns a body without those zeros.
+func Unpadded(body []byte) []byte { return bytes.TrimLeft(body, "\x00") }
+
+// Blank returns a body of the same size and marks, in which each record for which bare has something shorter is that.
+// It returns nil if there is none. No brief may be among them.
+func (b *Batch) Blank(body []byte, bare func(Record) []byte) []byte {
+	var out []byte
+	from := len(body) - len(Unpadded(body))
+	for record := range b.Records(body) {
+		if data := bare(record); data != nil && len(data) < len(record.Data) {
+			at := from
+			for &body[at] != &record.Data[0] {
+				at++
+			}
+			out = wire.AppendBytes(append(out, body[from:at-len(binary.AppendUvarint(nil, uint64(len(record.Data))))]...), data)
+			from = at + len(record.Data)
+		}
+	}
+	if out == nil {
+		return nil
+	}
+	out = append(out, body[from:]...)
+	return append(make([]byte, len(body)-len(out), len(body)), out...)
+}

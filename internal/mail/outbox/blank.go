@@ -1,0 +1,35 @@
+package outbox
+
+import (
+	"slices"
+
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Blank implements [maillog.Blanker]. A letter with no body lapses if its outcome is lost, so that needs a copy first.
+// One that is merely gone keeps its body, since it may be the twin of a pending one, which would lapse with it.
+func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
+	if record.Data[0] != kindLetter {
+		return maillog.NoText, nil
+	}
+	l := readLetter(wire.NewReader(record.Data[1:]))
+	m, i := o.byNumber[record.Mark], o.ledger.finals.of(record.Mark)
+	switch {
+	case l.stored() == 0:
+		return maillog.NoText, nil
+	case o.ledger.lapses.of(record.Mark) >= 0:
+	case i < 0 && m == nil:
+		return maillog.NoText, nil
+	case i < 0:
+		return maillog.LiveText, nil
+	case !o.log.Copier.Copied(o.ledger.finals.Shared(i).home):
+		return maillog.DyingText, nil
+	}
+	r := wire.NewReader(record.Data[2 : len(record.Data)-len(l.body)])
+	if r.Skip(hasTrailer) {
+		r.Bytes(letter.MaxTrailer)
+	}
+	return maillog.DeadText, slices.Concat([]byte{kindLetter, record.Data[1] | lapsedFlag}, r.Rest())
+}
