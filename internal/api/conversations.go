@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -98,13 +99,15 @@ func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (a
 }
 
 func (s *server) ackRead(r *http.Request, book *conversation.Book) (any, error) {
-	ctx := r.Context()
-	shown, err := conversation.Call(book, func() (conversation.Shown, error) { return book.PrepareFreeing(ctx) })
-	if err == nil && shown.Cursor != "" {
-		err = deskOf(r).Ack(readers.Default, shown.Cursor)
+	later, err := boolParameter(r, "later")
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && len(shown.Others) > 0 {
-		err = deskOf(r).Release(shown.End, shown.Others)
+	if !later {
+		return done, book.FreeRead(r.Context(), func(cursor string) error { return deskOf(r).Ack(readers.Default, cursor) }, deskOf(r).Release)
+	}
+	if _, err = changeBook(book, book.FreeLater); errors.Is(err, conversation.ErrNotPersonal) {
+		err = badRequest("%v", err)
 	}
 	return done, err
 }

@@ -111,6 +111,7 @@ func (d *daemon) keepPeople(ctx context.Context) {
 	go d.people.shelf.Keep(d.bookOf)
 	go d.inEachTerm(ctx, d.eraseLeft)
 	go d.inEachTerm(ctx, d.adoptStrayNotes)
+	go d.freeReadMail(ctx, d.people.shelf)
 	d.tellOfStrays(ctx)
 }
 

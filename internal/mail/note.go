@@ -3,6 +3,7 @@ package mail
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 )
 
 // A Note is data that is no mail, and is kept with the mail so that it outlives the node's disk.
@@ -14,6 +15,9 @@ type Note struct {
 	// Patient has it written only once a friend has said that it has room.
 	Patient bool
 }
+
+// ErrNotesSpent is the ErrDiskFull of a spare note that would have room, if the others had not taken the share of all notes.
+var ErrNotesSpent = fmt.Errorf("%w for further notes", ErrDiskFull)
 
 // A NoteKey names a note. Its owner chooses it.
 type NoteKey uint64

@@ -68,10 +68,10 @@ func (b *Book) report() {
 	if now.unread = b.unreadBytes; b.kept {
 		now.notes, now.noteBytes = b.noted.notes, b.noted.noteBytes
 	}
-	hold := b.hold()
+	hold, covered := b.hold(), b.covered()
 	b.shelf.mu.Lock()
 	defer b.shelf.mu.Unlock()
-	b.slot.hold = hold
+	b.slot.hold, b.slot.covered = hold, covered
 	b.shelf.account(b.slot, now)
 }
 

@@ -137,6 +137,7 @@ func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 		return false, err
 	}
 	err = b.mailbox.ChangeNotes(drop, add)
+	b.noteRefusal(err)
 	switch large := slices.IndexFunc(add, func(n mail.Note) bool { return len(n.Data) >= notesStep }); {
 	case !errors.Is(err, mail.ErrDiskFull):
 	case len(add) > 0 && add[0].Spare: // those come last
@@ -171,6 +172,7 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 		lines, spare = slices.DeleteFunc(slices.Clone(got), func(l ownLine) bool { return noted[l.key] }), true
 		slices.Reverse(lines)
 	}
+	b.allNoted = len(b.tooLarge)+len(lines) == 0 || b.allNoted && b.spent
 	size := 0
 	for _, own := range lines {
 		if size < notesStep || slices.Contains(awaited, own.key) {

@@ -83,6 +83,10 @@ func (b *Book) erase() error {
 // EraseRead erases all but the unread messages, and goes on keeping conversations.
 func (b *Book) EraseRead() error {
 	b.mu.Lock()
+	if err := b.complete(); err != nil {
+		b.mu.Unlock()
+		return err
+	}
 	err := b.rehearse(everyLine)
 	refused := err != nil && !b.mayStartAfresh(err)
 	if b.mu.Unlock(); refused {
@@ -147,6 +151,9 @@ func (b *Book) Remove(with string) error {
 func (b *Book) sentTo(with string, notes map[mail.NoteKey]bool) (sent map[string]bool, pending []string, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if err := b.complete(); err != nil {
+		return nil, nil, err
+	}
 	keys, err := b.noteKeys()
 	if err != nil {
 		return nil, nil, err

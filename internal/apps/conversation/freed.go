@@ -110,10 +110,11 @@ func (b *Book) noteFreed(ctx context.Context, freed map[mail.NoteKey]bool) error
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := b.stepFreed(freed); errors.Is(err, mail.ErrDiskFull) { // freeing is what makes room
-			b.grew() // so that followNotes takes over
-			return nil
-		} else if err != nil {
+		if err := b.stepFreed(freed); err != nil {
+			b.grew()                              // so that followNotes takes over
+			if errors.Is(err, mail.ErrDiskFull) { // freeing is what makes room
+				return nil
+			}
 			return err
 		}
 	}
@@ -129,7 +130,9 @@ func (b *Book) stepFreed(freed map[mail.NoteKey]bool) error {
 		clear(freed)
 		return err
 	}
-	return b.mailbox.ChangeNotes(nil, add)
+	err = b.mailbox.ChangeNotes(nil, add)
+	b.noteRefusal(err)
+	return err
 }
 
 func (b *Book) planFreed(freed map[mail.NoteKey]bool) (add []mail.Note, _ error) {

@@ -78,3 +78,24 @@ func (b *Book) eraseOwed() error {
 	b.standIn.mayOwe = err != nil
 	return err
 }
+
+// Releases up to 9ca07a8 left no such word. There, the sign of an erasure in the other file is that it reaches past
+// all that this one has had.
+
+// missed reports whether such an erasure would have taken a line, if the other file had had it as read.
+func (e *erasures) missed(l line, own, other *contents) bool {
+	if l.Kind != client.EntryReceived || l.Run == 0 || l.Apart || other.received[keyOf(l.With, l.ID)] {
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(e.extents[strandOf(l.Run, l.With)], e.extents[strandOf(l.Run, "")]), func(s span) bool { return s.To > own.spans[l.Run].To })
+}
+
+func (b *Book) eraseMissed(other *contents) error {
+	missed := func(l line) bool { return !b.isUnread(l) && b.erasures.missed(l, &b.contents, other) }
+	found := false
+	if b.file.scan(0, func(l line) bool { found = missed(l); return !found }); !found {
+		return nil
+	}
+	b.trouble = b.rewrite(excess{}, missed)
+	return b.trouble
+}

@@ -38,8 +38,9 @@ type Shelf struct {
 
 // A slot is what the shelf knows of a book without waiting for it.
 type slot struct {
-	book  *Book // nil until its first use
-	close context.CancelFunc
+	book    *Book // nil until its first use
+	close   context.CancelFunc
+	covered bool
 	usage
 	hold
 }

@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // A node whose data disk is not mounted must not keep conversations where that disk will hide them. So it uses a stand-in,
@@ -19,6 +21,8 @@ import (
 func (b *Book) find(data, beside string) {
 	defer close(b.found)
 	defer b.mu.Unlock()
+	b.freesLater.Store(b.personal && (fileIn(data).hasLeave() || fileIn(beside).hasLeave()))
+	b.marks.Store(1)
 	if b.shelf.place == folder.DiskAway && leavesData(data, beside) {
 		data, b.standIn.inUse = beside, true
 	} else if beside != "" {
@@ -62,11 +66,35 @@ func (b *Book) resetStandIn() {
 	}
 }
 
+// complete comes before anything is shown, refused or erased. It fails while the stand-in has lines that cannot be entered yet.
+func (b *Book) complete() error {
+	if !b.standIn.due || b.ready() != nil {
+		return nil
+	}
+	if _, err := b.noteKeys(); err != nil {
+		return err
+	}
+	return diskError(b.absorb())
+}
+
+// completeIfRoom is for reading, which makes room. The page then shows the trouble.
+func (b *Book) completeIfRoom() error {
+	if err := b.complete(); !errors.Is(err, mail.ErrDiskFull) {
+		return err
+	}
+	return nil
+}
+
 // absorb enters what only the stand-in has, and what was read there.
 func (b *Book) absorb() error {
 	var lines []line
 	read, erased := map[messageKey]bool{}, b.erasures.filter()
+	theirs := contents{spans: map[uint64]span{}, received: map[messageKey]bool{}}
 	err := b.standIn.file.scan(0, func(l line) bool {
+		theirs.noteInherited(l.Inherited)
+		if theirs.noteSpans(l); l.Kind == client.EntryReceived {
+			theirs.received[keyOf(l.With, l.ID)] = true
+		}
 		shown := l.ShownIDs
 		if l.Shown {
 			shown = []string{l.ID}
@@ -89,6 +117,12 @@ func (b *Book) absorb() error {
 	if len(lines) == 0 { // it could only not be looked at
 		b.resetStandIn()
 		return nil
+	}
+	if !theirs.namesInherited {
+		lines = slices.DeleteFunc(lines, func(l line) bool { return read[keyOf(l.With, l.ID)] && b.erasures.missed(l, &theirs, &b.contents) })
+		if err := b.eraseMissed(&theirs); err != nil {
+			return err
+		}
 	}
 	var news []line
 	for _, l := range lines {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 func openPlace(dir string, place folder.Place, mailbox Mailbox) *Book {
@@ -99,4 +100,55 @@ func TestTheDiskKeepsWhatAnErasureInTheStandInSpared(t *testing.T) {
 	b = openPlace(dir, folder.OwnDisk, f)
 	catchUp(t, b)
 	expect(t, b, "received unread in the stand-in")
+}
+
+func TestNoCallPassesOverAStandInThatIsStillToBeEntered(t *testing.T) {
+	for name, c := range map[string]struct {
+		do   func(*Book) error
+		want []string
+	}{
+		"reading":  {func(b *Book) error { _, err := b.Read(""); return err }, []string{"received before"}},
+		"sending":  {func(b *Book) error { return say(b, "answer") }, []string{"received before", "sent answer"}},
+		"removing": {func(b *Book) error { return b.Remove("b") }, nil},
+		"erasing":  {(*Book).EraseRead, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, f := t.TempDir(), newFake()
+			b := openPlace(dir, folder.DiskAway, f)
+			check(t, b.Begin())
+			looksAt(t, b, "", "before")
+			b, f.noteErr = openPlace(dir, folder.InFolder, f), &mail.Closed{}
+			if err := c.do(b); !errors.Is(err, mail.ErrCatchingUp) {
+				t.Errorf("while the mail is closed: %v", err)
+			}
+			f.noteErr = nil
+			check(t, errors.Join(c.do(b), b.copyInbox()))
+			expect(t, b, c.want...)
+		})
+	}
+}
+
+func TestAnEarlierReleasesErasureReachesTheFileThatItHadHidden(t *testing.T) {
+	for _, folders := range [][2]string{{folder.DataDir, ""}, {"", folder.DataDir}} {
+		dir, f := t.TempDir(), newFake()
+		hidden := Open(filepath.Join(dir, folders[0]), f)
+		f.arrive("read", "unread", "another's")
+		f.inbox[2].From = "c"
+		check(t, errors.Join(hidden.Begin(), hidden.copyInbox(), hidden.MarkRead("b", []string{"0"}), hidden.MarkRead("c", []string{"2"})))
+
+		f.arrive("later")
+		f.inbox = f.inbox[3:]
+		used := Open(filepath.Join(dir, folders[1]), f)
+		check(t, errors.Join(used.Begin(), used.copyInbox(), used.MarkRead("b", []string{"3"}), used.Remove("b")))
+		for _, b := range []*Book{hidden, used} {
+			check(t, b.file.replace(func(put func(line)) error {
+				return b.file.scan(0, func(l line) bool { l.Inherited = nil; put(l); return true })
+			}))
+		}
+
+		b := openPlace(dir, folder.InFolder, f)
+		if catchUp(t, b); len(b.received) != 2 || b.received[keyOf("b", "0")] {
+			t.Errorf("with %q hidden, it has %v", folders[0], readAll(t, b))
+		}
+	}
 }

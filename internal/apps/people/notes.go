@@ -132,7 +132,7 @@ func (s *Notes) Change(n *node.Node, now time.Duration, tray mail.Tray, drop []m
 	for _, note := range add {
 		l := label{tray, note.Key}
 		if other, taken := s.labels[l.stored()]; taken && other != l {
-			refusal = mail.ErrDiskFull
+			refusal = mail.ErrNotesSpent
 			continue
 		}
 		s.labels[l.stored()] = l

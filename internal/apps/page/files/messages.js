@@ -134,6 +134,7 @@ function sentBubble(message) {
   if (!state || message.reason === "unconfirmed") item.append(...courierNotes(outbox.get(id), "p", outbox));
   const failure = cancelled ? undefined : failedCancels.get(id);
   if (failure) item.append(make("p", { class: "quiet bad" }, make("b", {}, "The cancel failed."), waits ? ` ${failure} Try again.` : ""));
+  if (message.person) item.append(make("p", { class: "quiet" }, `It was sent by ${message.person}, whom this node has lost.`));
   if (wasSentAgain(message)) item.append(make("p", { class: "quiet" }, "It was sent again."));
   else if (textOf(message) || isFile(message)) {
     if (state === "failed") actions.push(act("Send again", id, () => sendAgain(message)));

@@ -6,6 +6,8 @@ import { book } from "./book.js";
 import { count, make, part, update, warn } from "./dom.js";
 import { refreshOutbox } from "./outbox.js";
 
+let nodeFreesLater = false;
+
 export async function refreshPerson() {
   /** @type {Required<Me>} */
   const { node, network, linked, person } = await call("GET", "me");
@@ -15,7 +17,9 @@ export async function refreshPerson() {
   warn("status", person.inbox_used < 1 ? "" : "Your inbox is full, so new messages wait. Read the oldest ones to make room.");
   const facts = Object.entries({ "Your address": address, Network: network, "Waiting to go": count(person.pending, "message") });
   update(part("facts"), ...facts.flatMap(([term, fact]) => [make("dt", {}, term), make("dd", {}, fact)]));
+  nodeFreesLater &&= book.kept;
   if (!book.kept) await call("PUT", "conversations");
+  nodeFreesLater ||= await call("POST", "inbox/ack-read?later=true").then(Boolean, () => false);
   // Until then, what she has read keeps its copies at the node's friends.
   if (person.inbox_used > 0.5) await call("POST", "inbox/ack-read");
   await refreshOutbox(person.pending + person.unconfirmed);
