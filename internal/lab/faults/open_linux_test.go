@@ -2,12 +2,6 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
-	"A catch-up can put erased mail back on the disk": {
-		"catch_up_puts_a_removed_persons_mail_back_on_the_disk",
-	},
-	"An erased conversation stays on the disk if the inbox still had it": {
-		"erased_conversation_stays_on_the_disk",
-	},
 	"A carried message that was read can be called expired": {
 		"kl26_image_alone_calls_a_read_letter_expired:stated",
 	},
@@ -22,9 +16,6 @@ var open = map[string][]string{
 	"Mail for a full person fails at once": {
 		"kl45_accepted_mail_for_a_person_expires_at_once",
 		"full_inboxes_hold_up_a_neighbours_urgent_letter",
-	},
-	"The page can be told that no conversations are kept": {
-		"restart_after_a_blackout_says_no_conversations_are_kept",
 	},
 	"A friend's bad disk stops or slows mail": {
 		"lost_entry_stops_its_senders_mail_behind_a_read_only_friend",
