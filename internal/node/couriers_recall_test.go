@@ -18,11 +18,11 @@ func TestAFailedLetterWaitsForNoCourierThatNeverHadIt(t *testing.T) {
 			offer.Deadline = time.Minute
 			second := w.accept(offer).ID
 			w.handsOver(second, "h2")
+			w.CutPower("h2") // before it can hear of the failure
 			if w.Run(2 * time.Minute); restarts {
 				w.CutPower("home")
 				w.Start("home")
 			}
-			w.CutPower("h2") // so that no courier brings the refusal
 			w.Start("clinic")
 			w.become(resumption, "delivered", first)
 			w.Run(time.Minute)

@@ -8,4 +8,7 @@
 
 **Still open.** The catch-up. To open without the sheets, it must know that the batches which it skips hold nothing else, and friends list only their marks. Keeping sheets off the friends' disks would end both bugs, but then a courier's lost disk loses mail whose sender was told that it can be switched off. Neither was built.
 
+A second reading of the catch-up found no small way either. Sheets share batches and trims with mail, and a batch that is not fetched is a hole, which begins a new era. So sheets would need a store of their own at friends, fetched once the log is open.
+A limit by the links' speed would not do, since they can slow down later, as in the script.
+
 **Test.** `TestALongPouchIsWrittenAsFastAsFriendsCopyIt`.

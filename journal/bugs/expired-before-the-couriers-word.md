@@ -14,7 +14,8 @@ Shrunk, each settles within 6 s of its courier's return.
 
 **What it leaves.** A false `expired` after an image still follows if:
 
-- the courier loses its disk too (`FAULT_CASE=stated`), is removed, or is silent for a week;
+- the courier is removed, or is silent for a week;
+- it loses its disk too, and either the image has no friend that did, or one of its friends stayed on out of reach;
 - only a second courier, to which the first handed the pouch, has it or its receipt;
 - the ends never meet, and one courier brings the refusal while another has the receipt;
 - the destination is short of room for verdicts, or 10,000 letters have followed;
@@ -31,3 +32,34 @@ Shrunk, each settles within 6 s of its courier's return.
 **Test.** `TestAFailedLetterWaitsForNoCourierThatNeverHadIt`.
 
 **Left.** Letters still wait for each courier that 9ca07a8 recorded, or whose record a lost disk may have taken.
+
+## The courier had lost its disk too
+
+**Found by** the same tester, with `FAULT_CASE=stated`. The courier had lost the receipt, and agreed.
+
+**Fix.** A courier's replies name its last blind catch-up, and the sender stores that. If it changes, that courier's word is void for the letters that it had.
+A refusal says how long the destination has run, and whether a friend has lost its copies while none stayed on through that start. If all three meet, the letter is `unknown`.
+
+**Test.** `TestLimitImageAndFaultACarriedLetterIsUnknownIfItsReceiptMayBeLost` plays both pasts: the letter was read and the image put back, or the destination was only off. Every disk is the same in both.
+
+**Cost.** The second past is `unknown` too, which is a new cause of that state. The search's judge was not told of it, and objects to 77001023 and 77001675 of the 1,500 seeds above.
+
+**Wrong guess.** Without the condition that a friend of the destination has lost its copies, one lost disk at any courier and a blackout were enough for `unknown`.
+
+## The wait was wider than it need be
+
+**Found by** the search, and by [a second reading](second-reading-of-changed-checks.md).
+
+**Cause.** A courier that had agreed counted as a holder again once it took the next pouch, which has only the cancel. And the sender waited though the destination had never restarted.
+
+**Fix.** A courier has had its say once it has taken a pouch without the body, and holds no receipt. Nobody is waited for if the letter is overdue and the destination has run since before it was written.
+
+**Tests.** `TestNoImageMakesExpiredFalseUnlessARuleIsLeftOut` in the model, `TestARefusalWaitsForNoCourierThatHasHeardOfTheFailure` and `TestARefusalWaitsForNoCourierIfItsDestinationHasRunOnPastTheDeadline`.
+`TestAFailedLetterWaitsForNoCourierThatNeverHadIt` demanded the needless wait. Its second courier now goes off before the letter fails.
+
+**What is left is a limit.** Of 5 late seeds, 77002338 and 77002410 remain. The courier has been away since before the failure, and one of these holds:
+
+- The destination has restarted. It was only off, and `expired` is due in 30 s. Or it befriended the courier, read the letter and was put back. Only the courier's disk differs.
+- The letter has time left. The courier never returns, and `expired` is due. Or the destination is put back, and must then take the letter, as it would one that was never cancelled.
+
+**Not taken.** Trusting a friend of the destination that stayed on. That would end most of the first kind, but `expired` would be false if the friend was cut off meanwhile.

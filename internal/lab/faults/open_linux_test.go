@@ -2,9 +2,6 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
-	"A carried message that was read can be called expired": {
-		"kl26_image_alone_calls_a_read_letter_expired:stated",
-	},
 	"Mail can be unknown though the nodes know enough": {
 		"old_ticket_makes_a_letter_unknown:cancel",
 		"backlog_of_an_outage_makes_incoming_mail_unknown",

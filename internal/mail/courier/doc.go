@@ -28,7 +28,7 @@
 // nodes near by, which may have its card. A transfer that is under way ends before that of a new pouch begins.
 //
 // A cancel first withdraws the old pouch from every courier that may have it (holders.go), and each of those from the couriers
-// that it names (onward.go).
+// that it names (onward.go). The other letters then go again (parts.go).
 //
 // # A courier that lies
 //
@@ -43,7 +43,8 @@
 // these datagrams, where a number is a size in bytes and v is a varint:
 //
 //	0x70 offer  transfer 4, try 1, from, to, is a receipt 1, the courier that handed it on or an empty name,
-//	            version mark, size v, fingerprint 8, age in ms v, hops so far v
+//	            version mark, size v, fingerprint 8, age in ms v, hops so far v, and a 1 if it is the rest of a pouch
 //	0x71 piece  transfer 4, index v, age in ms v, up to 768 bytes
-//	0x72 reply  transfer 4, try 1, status 1, first missing piece v, congested 1
+//	0x72 reply  transfer 4, try 1, status 1, first missing piece v, congested 1, and perhaps a 1, its blind term plus 1,
+//	            whether it has a receipt 1, and the size that it would take v
 package courier

@@ -19,16 +19,25 @@ type holder struct {
 	keys identity.Generation
 	// upTo is the highest number in the pouch that it has synced. It is none while that is not known, or the pouch is void.
 	upTo mark.Mark
-	// most is the highest number in any pouch that may have gone to it. It is none if that is not known.
-	most mark.Mark
+	past mark.Term // by its last word, or 0
+	charge
 }
 
-func (h holder) mayHaveHad(m *outbox.Letter) bool { return h.most.None() || !h.most.Less(m.Number()) }
+// A charge is the letters that a courier may still deliver, or have a receipt for.
+type charge struct {
+	most    mark.Mark // the highest number in any pouch that may have gone to it, or none if that is not known
+	cleared mark.Mark // it has had its say on those that had failed by this key
+}
+
+func (c charge) covers(m *outbox.Letter) bool {
+	return (c.most.None() || !c.most.Less(m.Number())) && (m.FailedAt().None() || c.cleared.Less(m.FailedAt()))
+}
 
 // custody is what is stored of an errand.
 type custody struct {
 	holders []holder  // by name
 	blind   mark.Term // that pouches must name
+	lost    charge    // of couriers whose disks may have taken receipts, unless it is zero
 	record  mark.Mark
 	cost    int
 }
@@ -45,19 +54,33 @@ func (c *custody) find(courier identity.Name) (i int, found bool) {
 // holder is for a courier that may have a pouch, and adds it if it is new.
 func (s *sender) holder(e *errand, courier identity.Name, p *pouch) *holder {
 	i, found := e.find(courier)
-	if fresh := (holder{name: courier, keys: s.Self.Notices.Generation(courier), most: p.upTo}); !found {
+	if fresh := (holder{name: courier, keys: s.Self.Notices.Generation(courier), charge: charge{p.upTo, p.failedBy}}); !found {
 		e.holders = slices.Insert(e.holders, i, fresh)
 	} else if e.holders[i].keys != fresh.keys {
 		e.holders[i] = fresh
 	} else if h := &e.holders[i]; !h.most.None() {
 		h.most = mark.Max(h.most, p.upTo)
 	}
+	e.holders[i].cleared = mark.Min(e.holders[i].cleared, p.failedBy)
 	return &e.holders[i]
 }
 
-func (s *sender) noteHolder(now time.Duration, e *errand, courier identity.Name, p *pouch, upTo mark.Mark) {
-	if h := s.holder(e, courier, p); h.upTo != upTo {
-		h.upTo = upTo
+// hear takes a holder's word.
+func (e *errand) hear(h *holder, w word) {
+	if h.past != 0 && w.past != 0 && h.past != w.past {
+		e.lost = charge{mark.Max(e.lost.most, cmp.Or(h.most, highest(e.letters))), mark.Min(cmp.Or(e.lost, h.charge).cleared, h.cleared)}
+	}
+	h.past = cmp.Or(w.past, h.past)
+}
+
+// noteHolder takes none for a courier that has lost the pouch. One that has it has dropped all earlier ones.
+func (s *sender) noteHolder(now time.Duration, e *errand, o *offer, p *pouch, upTo mark.Mark) {
+	h := s.holder(e, o.courier, p)
+	before := *h
+	if e.hear(h, o.word); !upTo.None() && o.word.past != 0 && !o.word.receipts {
+		h.cleared = p.failedBy
+	}
+	if h.upTo = upTo; *h != before {
 		s.storeHolders(now, e, maillog.Small)
 	}
 }
@@ -67,9 +90,7 @@ func (s *sender) noteHolder(now time.Duration, e *errand, courier identity.Name,
 func (s *sender) void(now time.Duration, e *errand) {
 	s.discard(now, e, s.giver.drop)
 	for i, h := range e.holders {
-		if !h.upTo.None() {
-			e.former = append(slices.DeleteFunc(e.former, func(had holder) bool { return had.name == h.name }), h)
-		}
+		e.noteFormer(h)
 		e.holders[i].upTo = mark.Mark{}
 	}
 	e.voids, e.voided = e.voids+1, true
@@ -78,10 +99,10 @@ func (s *sender) void(now time.Duration, e *errand) {
 }
 
 // Recall leaves the pouches alone while they carry a letter that can still arrive. It waits for no courier that never had the
-// letter, has left the settings, or has been silent for as long as it keeps anything.
+// letter, has had its say, has left the settings, or has been silent for as long as it keeps anything.
 func (s *sender) Recall(now time.Duration, m *outbox.Letter) (done bool) {
 	e := s.errands[m.To()]
-	if !slices.ContainsFunc(e.holders, func(h holder) bool { return s.mayCarry(h.name) && h.mayHaveHad(m) }) {
+	if !slices.ContainsFunc(e.holders, func(h holder) bool { return s.mayCarry(h.name) && h.covers(m) }) {
 		return true
 	}
 	underWay := func(other *outbox.Letter) bool { return other.Pending() && s.Stage(other) == outbox.Carried }
@@ -91,10 +112,16 @@ func (s *sender) Recall(now time.Duration, m *outbox.Letter) (done bool) {
 	return false
 }
 
+func (s *sender) MayHaveLostReceipt(m *outbox.Letter) bool {
+	lost := s.errands[m.To()].lost
+	return lost != charge{} && lost.covers(m)
+}
+
 // withdrawVoid needs no key, and no room at either end.
 func (s *sender) withdrawVoid(now time.Duration, e *errand) {
 	for _, h := range e.holders {
 		if h.upTo.None() {
+			e.noteFormer(h)
 			s.withdraw(now, e, h.name, shelfLife)
 		}
 	}
@@ -106,8 +133,10 @@ func (s *sender) withdraw(now time.Duration, e *errand, courier identity.Name, p
 	version := s.log.LastDurable()
 	version.Place -= min(1, version.Place)
 	until := now + patience
-	s.giver.withdraw(now, courier, slot{from: s.name, to: e.to}, version, until, func(now time.Duration, result status) {
+	var j *job
+	j = s.giver.withdraw(now, courier, slot{from: s.name, to: e.to}, version, until, func(now time.Duration, result status) {
 		if i, found := e.find(courier); found && (result == accepted || now >= until) && s.errands[e.to] == e {
+			e.hear(&e.holders[i], j.word)
 			e.holders = slices.Delete(e.holders, i, i+1)
 			s.storeHolders(now, e, maillog.Small)
 		}
@@ -115,11 +144,7 @@ func (s *sender) withdraw(now time.Duration, e *errand, courier identity.Name, p
 }
 
 func (s *sender) storeHolders(now time.Duration, e *errand, need maillog.Need) (stored bool) {
-	data := e.blind.Append(wire.AppendBytes([]byte{kindHolders}, e.to))
-	for _, h := range e.holders {
-		data = binary.AppendUvarint(h.upTo.Append(wire.AppendBytes(data, h.name), mark.Mark{}), uint64(h.keys))
-		data = h.most.Append(data, mark.Mark{})
-	}
+	data := e.custody.append(wire.AppendBytes([]byte{kindHolders}, e.to))
 	if stored = s.log.Room(need, len(data)); stored {
 		s.setRecord(e, s.log.Append(now, data))
 	}
@@ -137,12 +162,41 @@ func (s *sender) openHolders(record maillog.Record) {
 	if e == nil {
 		return
 	}
-	for e.blind, e.holders = mark.ReadTerm(r), nil; r.Len() > 0; {
-		h := holder{name: identity.ReadName(r), upTo: mark.Read(r, mark.Mark{})}
-		if h.keys = s.Self.Notices.Generation(h.name); record.Data[0] == kindHolders {
-			h.keys, h.most = identity.Generation(r.Uvarint()), mark.Read(r, mark.Mark{})
-		}
-		e.holders = append(e.holders, h)
+	e.custody.read(r, record.Data[0] == kindHolders)
+	for i := 0; record.Data[0] == kindKeylessHolders && i < len(e.holders); i++ {
+		e.holders[i].keys = s.Self.Notices.Generation(e.holders[i].name)
 	}
 	s.setRecord(e, record)
+}
+
+// withWords follows the blind term, unless the record has only each holder's name, upTo, keys and most. No name begins so.
+const withWords = 0
+
+func (c *custody) append(b []byte) []byte {
+	var none mark.Mark
+	b = c.lost.cleared.Append(c.lost.most.Append(append(c.blind.Append(b), withWords), none), none)
+	for _, h := range c.holders {
+		b = binary.AppendUvarint(h.upTo.Append(wire.AppendBytes(b, h.name), none), uint64(h.keys))
+		b = h.past.Append(h.cleared.Append(h.most.Append(b, none), none))
+	}
+	return b
+}
+
+func (c *custody) read(r *wire.Reader, withKeys bool) {
+	var none mark.Mark
+	c.blind, c.holders = mark.ReadTerm(r), nil
+	words := r.Skip(withWords)
+	if words {
+		c.lost = charge{mark.Read(r, none), mark.Read(r, none)}
+	}
+	for r.Len() > 0 {
+		h := holder{name: identity.ReadName(r), upTo: mark.Read(r, none)}
+		if withKeys {
+			h.keys, h.most = identity.Generation(r.Uvarint()), mark.Read(r, none)
+		}
+		if words {
+			h.cleared, h.past = mark.Read(r, none), mark.ReadTerm(r)
+		}
+		c.holders = append(c.holders, h)
+	}
 }

@@ -104,6 +104,13 @@ const (
 	never
 )
 
+// A word is what a taker adds to its status. It is zero from 9ca07a8.
+type word struct {
+	past     mark.Term // never 0, and another once a lost disk may have taken some of its records
+	receipts bool      // it has one for the pouch's sender
+	room     int       // the largest size that it would take in place of a parcel that it declines
+}
+
 // A message is one datagram of a transfer. What follows an offer or a reply is skipped.
 type message struct {
 	kind   byte
@@ -113,23 +120,31 @@ type message struct {
 	label label
 	age   time.Duration // since the parcel was sealed; a piece has it too
 	hops  int           // that it has taken so far
+	rest  bool          // the pouch has only letters that the taker had until it was withdrawn
 
 	index int // of a piece; in a reply, of the first that is missing
 	piece []byte
 
 	status    status
 	congested bool
+	word      word
 }
 
 func (m *message) encode() []byte {
 	b := binary.BigEndian.AppendUint32([]byte{m.kind}, m.serial)
 	switch m.kind {
 	case kindOffer:
-		return binary.AppendUvarint(wire.AppendMillis(m.label.append(append(b, m.probe)), m.age), uint64(m.hops))
+		if b = binary.AppendUvarint(wire.AppendMillis(m.label.append(append(b, m.probe)), m.age), uint64(m.hops)); m.rest {
+			b = append(b, 1)
+		}
+		return b
 	case kindPiece:
 		return append(wire.AppendMillis(binary.AppendUvarint(b, uint64(m.index)), m.age), m.piece...)
 	}
-	return wire.AppendBool(binary.AppendUvarint(append(b, m.probe, byte(m.status)), uint64(m.index)), m.congested)
+	if b = wire.AppendBool(binary.AppendUvarint(append(b, m.probe, byte(m.status)), uint64(m.index)), m.congested); m.word != (word{}) {
+		b = binary.AppendUvarint(wire.AppendBool(m.word.past.Append(append(b, 1)), m.word.receipts), uint64(m.word.room))
+	}
+	return b
 }
 
 func parseMessage(datagram []byte) (message, error) {
@@ -137,11 +152,14 @@ func parseMessage(datagram []byte) (message, error) {
 	m := message{kind: r.Byte(), serial: r.Uint32()}
 	switch m.kind {
 	case kindOffer:
-		m.probe, m.label, m.age, m.hops = r.Byte(), readLabel(r), wire.Millis(r), r.Int(relay.HopLimit)
+		m.probe, m.label, m.age, m.hops, m.rest = r.Byte(), readLabel(r), wire.Millis(r), r.Int(relay.HopLimit), r.Skip(1)
 	case kindPiece:
 		m.index, m.age, m.piece = r.Int(maxPieces-1), wire.Millis(r), r.Rest()
 	case kindReply:
 		m.probe, m.status, m.index, m.congested = r.Byte(), status(r.Int(int(never))), r.Int(maxPieces), r.Bool()
+		if r.Skip(1) {
+			m.word = word{mark.ReadTerm(r), r.Bool(), r.Int(maxPouch)}
+		}
 	default:
 		r.Fail()
 	}

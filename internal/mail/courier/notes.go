@@ -52,7 +52,7 @@ func (s *sender) Carriage(m *outbox.Letter) *mail.Carriage {
 	}
 	e, c := s.errands[m.To()], &mail.Carriage{}
 	for _, h := range e.holders {
-		if s.Stage(m) == outbox.Carried && s.hasKeys(h) && (m.Pending() && s.hatch.ForCurrentKeys(m) && !h.upTo.Less(m.Number()) || !m.Pending() && h.upTo.None() && h.mayHaveHad(m)) {
+		if s.Stage(m) == outbox.Carried && s.hasKeys(h) && (m.Pending() && s.hatch.ForCurrentKeys(m) && !h.upTo.Less(m.Number()) || !m.Pending() && h.upTo.None() && h.covers(m)) {
 			c.Couriers = append(c.Couriers, h.name)
 		}
 	}
@@ -153,7 +153,7 @@ func (s *sender) open(now time.Duration) {
 		e := s.errands[to]
 		if slices.ContainsFunc(e.letters, s.hatch.MayLackNotes) { // nor is it known who has had it
 			for i := range e.holders {
-				e.holders[i].most = mark.Mark{}
+				e.holders[i].charge = charge{}
 			}
 		}
 		s.withdrawVoid(now, e)

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -43,6 +44,7 @@ type parcel struct {
 	label
 	peer     identity.Name
 	hops     int
+	rest     bool // see message
 	sealedAt time.Duration
 	data     []byte
 	sheets   []mark.Mark // see stack.go
@@ -57,6 +59,7 @@ type intake struct {
 	has      []bool
 	missing  int // the first such piece
 	status   status
+	room     int       // see word
 	record   mark.Mark // that the status waits for
 }
 
@@ -64,6 +67,7 @@ type intake struct {
 type taker struct {
 	*common
 	receiverOf func(peer identity.Name, l *label) receiver
+	keeps      func(slot) bool
 
 	from    map[identity.Name]*intake
 	due     timers.Heap[*intake]
@@ -78,7 +82,7 @@ func (t *taker) hear(now, cameAt time.Duration, d *post.Datagram, m *message) {
 		if m.kind != kindOffer {
 			return
 		}
-		in = t.begin(now, m.serial, parcel{label: m.label, peer: d.From, hops: m.hops + d.Hops})
+		in = t.begin(now, m.serial, parcel{label: m.label, peer: d.From, hops: m.hops + d.Hops, rest: m.rest})
 		in.timing = newTiming(now, d.MadeAt, m)
 	}
 	in.timing.hear(cameAt, m)
@@ -102,6 +106,9 @@ func (t *taker) begin(now time.Duration, serial uint32, p parcel) *intake {
 	in, r := &intake{parcel: p, serial: serial, status: never}, t.receiverOf(p.peer, &p.label)
 	if t.from[p.peer] = in; r != nil && p.hops <= relay.HopLimit {
 		in.status = r.wants(now, &p)
+	}
+	if less := p; in.status == notNow && !p.receipt {
+		in.room = sort.Search(p.size, func(size int) bool { less.size = size + 1; return r.wants(now, &less) != goOn })
 	}
 	if in.status == goOn && t.bytes+p.size+parcelOverhead > maxIntake {
 		in.status = notNow
@@ -153,6 +160,9 @@ func (t *taker) reply(now time.Duration, in *intake, probe byte, congested bool)
 	m := message{kind: kindReply, serial: in.serial, probe: probe, index: in.missing, congested: congested}
 	if in.record.None() {
 		m.status = in.status
+	}
+	if probe != 0 || m.status != goOn {
+		m.word = word{t.log.Past.Blind() + 1, t.keeps(in.opposite()), in.room}
 	}
 	t.Office.SendWith(now, in.peer, post.Signal, m.encode(), post.Hints{})
 }

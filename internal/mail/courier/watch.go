@@ -47,6 +47,11 @@ func (g *giver) wake(l *line) {
 	}
 }
 
+// waitsFor reports whether a peer has fallen silent.
+func (g *giver) waitsFor(peer identity.Name) bool {
+	return g.lines[peer] != nil && g.lines[peer].silences > 0
+}
+
 // found is for a peer that has been heard, or has a new way. It is offered its parcel within a second.
 func (g *giver) found(now time.Duration, peer identity.Name) {
 	if l := g.lines[peer]; l != nil {

@@ -14,7 +14,9 @@ const (
 	PouchLetters = 256
 	PouchBytes   = 4 * MaxContent
 	// MaxPouch is more than the encoding of any.
-	MaxPouch = PouchBytes + (1+PouchLetters)*192
+	MaxPouch = PouchBytes + (1+PouchLetters)*PouchOverhead
+	// PouchOverhead is more than its head takes, or a letter besides its content.
+	PouchOverhead = 192
 )
 
 // A Pouch is all that a sender would ask of one destination, for a courier to bring. Its head is that of a [Request].
@@ -35,6 +37,9 @@ type Enclosed struct {
 	Item
 	Era mark.Term
 }
+
+// Grace is how long past its deadline a carried letter with that much time left can be taken, as clocks run at different rates.
+func Grace(left time.Duration) time.Duration { return left / 49 }
 
 // Append encodes the pouch.
 func (p *Pouch) Append(b []byte) []byte {

@@ -205,9 +205,28 @@ func (o *Outbox) waitingAmong(now time.Duration, letters []*message, after mark.
 	return list, last, nil
 }
 
+// A lack keeps a letter that was taken from being delivered.
+type lack byte
+
+const (
+	lacksRoom    lack = iota // at its destination's friends
+	lacksCopy                // there, though they have room
+	lacksOutcome             // as this node cannot store that
+)
+
+func lackOf(report letter.Report) lack {
+	switch {
+	case report.Verdict == letter.Taken:
+		return lacksOutcome
+	case report.Roomy:
+		return lacksCopy
+	}
+	return lacksRoom
+}
+
 func (m *message) waitingFor() string {
 	switch q := m.to.queue; {
-	case m.final != nil, m.unwritten, m.lapse == nil && !m.cancelledBy.None():
+	case m.final != nil, m.lacks == lacksOutcome, m.lapse == nil && !m.cancelledBy.None():
 		return mail.ForCopies
 	case m.standing != inPlace && m.pending():
 		return mail.ForTurn
@@ -215,6 +234,7 @@ func (m *message) waitingFor() string {
 		return mail.ForName
 	case m.stopped:
 		return mail.ForFriends
+	case m.decided() && m.lacks == lacksCopy:
 	case q.full || m.decided():
 		return mail.ForRoom
 	case !m.left && m.before != nil && !q.path.Silent() && q.misses == 0:

@@ -30,8 +30,10 @@ type Friends struct {
 	heard    bool          // some friend has answered this boot
 	heardAt  time.Duration // the first
 	refilled bool          // see Refilled
-	topTerm  mark.Term     // the highest that this boot has sent to a friend, or been shown by one
-	dirty    bool          // something has happened that the guard must look at
+
+	stayedOn, lostCopy bool      // see Unvouched
+	topTerm            mark.Term // the highest that this boot has sent to a friend, or been shown by one
+	dirty              bool      // something has happened that the guard must look at
 }
 
 // A listener is the guard, as far as sessions need it.
@@ -209,6 +211,7 @@ func (fs *Friends) noteAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	if !fs.heard {
 		fs.heardAt = now
 	}
+	fs.stayedOn, fs.lostCopy = fs.stayedOn || !f.met && m.Steady, fs.lostCopy || m.AdmitsLoss()
 	fs.heard, f.met, f.answered, f.dropped, f.probe = true, true, true, false, true
 	fs.topTerm = max(fs.topTerm, m.Term)
 	fs.noteReading(f.name, Reading{m.Life, m.Clock, f.askedAt, now})
@@ -270,6 +273,9 @@ type Office interface {
 	keeper.Office
 	Unanswered(now time.Duration, to identity.Name)
 }
+
+// Unvouched reports whether some friend has lost copies that might have shown this boot to be on an image, and none has run since before it.
+func (fs *Friends) Unvouched() bool { return fs.lostCopy && !fs.stayedOn }
 
 // Heard reports whether some friend has answered this boot, or there is none to ask.
 func (fs *Friends) Heard() bool { return fs.heard || len(fs.roster.friends) == 0 }
