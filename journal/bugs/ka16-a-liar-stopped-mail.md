@@ -22,5 +22,4 @@ is not told the limit of its link, if that lies beyond the destination's anchors
 
 A member that draws all of a sender's look-ups was thought to stop its mail. In four places on a row of 40 it delayed it by 16 to 137 s (`TestMailGetsPastAMemberThatDrawsAllLookUps`).
 
-These have no test, and nothing was built for them: liars that use up a link's ration for beacons; a poser that gives its field a limit; a poser that draws part of an anchor's current;
-and the unsigned pointers, depths and leases of groups. A signature would not mend the last, since any member may be a landmark and sign its own lie.
+Later work is in [KA17](ka17-more-ways-for-a-liar.md), [KA18](ka18-unsigned-pointers-depths-and-leases.md) and [KJ19](kj19-a-poser-of-an-anchor.md).

@@ -23,6 +23,9 @@ const (
 	// An honest friend stays above a node in its own field for a few seconds. After this long the node does not wait for a
 	// long silence, since a poser that draws only part of the current causes none.
 	posedAfter = 15 * time.Second
+	// One that poses as an anchor is above nobody. It is known by more short silences than these, on a clear way.
+	lapseBurst = 6
+	lapseGap   = time.Minute
 )
 
 // A suspect is a name that seems to be up, and has not answered.
@@ -96,8 +99,26 @@ func (s *Service) callIfPosed(now time.Duration, name identity.Name, id wire.ID)
 	if s.suspects.lookedAt < s.suspects.onTopAt+posedAfter || s.relay.Called(now, id) {
 		return false
 	}
-	limit, _ := s.Way(now, name)
-	return limit == field.Limit{} && s.relay.Call(now, id)
+	if limit, _ := s.Way(now, name); limit != (field.Limit{}) {
+		return false
+	}
+	called := s.relay.Call(now, id)
+	if !called { // it has too many names to call for, and one beacon can bring all their answers
+		s.relay.Show(now)
+	}
+	return called
+}
+
+// countLapse follows a timeout, and calls for a peer whose silences keep ending and beginning again.
+func (s *Service) countLapse(now time.Duration, p *peer) {
+	if p.lapsed {
+		return
+	}
+	p.lapsed = true
+	if limit, _ := s.Way(now, p.name); limit == (field.Limit{}) && s.Directory.Unhurried(now) &&
+		p.lapses.Take(now, 1, lapseBurst, lapseGap) > 0 && !s.relay.Called(now, p.address.ID) {
+		s.relay.Call(now, p.address.ID)
+	}
 }
 
 // stillSuspect is also asked whenever fields change, since tries may be so far apart that a name goes and comes back between two.
@@ -106,7 +127,7 @@ func (s *Service) stillSuspect(now time.Duration, name identity.Name, id wire.ID
 	if n == nil {
 		return false
 	}
-	outshone := s.relay.Outshone() || s.Directory.Hidden()
+	outshone := s.relay.Outshone() || s.Directory.Hidden() || s.Directory.Ignored(id)
 	if id == s.id || !s.Directory.SeemsUp(id) && (!outshone || s.Directory.Absent(id)) {
 		delete(s.suspects.names, id)
 		return false

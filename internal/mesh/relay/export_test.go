@@ -60,3 +60,19 @@ func (s sifter) Arrived(now time.Duration, p *Packet) {
 		s.Host.Arrived(now, p)
 	}
 }
+
+// CallUnrationed floods a beacon, however many this node has sent.
+func (r *Relay) CallUnrationed(now time.Duration, id wire.ID) { r.sendBeacon(now, new(Bucket), id) }
+
+// Alter has the relay change the packets that it gets from its friends.
+func (r *Relay) Alter(change func(*Packet)) { r.host = forger{r.host, change} }
+
+type forger struct {
+	Host
+	change func(*Packet)
+}
+
+func (f forger) Seen(now time.Duration, from *link.Link, p *Packet) {
+	f.change(p)
+	f.Host.Seen(now, from, p)
+}

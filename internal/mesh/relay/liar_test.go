@@ -109,11 +109,15 @@ const villages = 40
 
 // coast is a row of villages so far apart that some have only one anchor.
 func coast(t *testing.T, hop time.Duration, more ...string) *sim.Network {
+	return coastWith(t, sim.Options{Seed: 1}, hop, more...)
+}
+
+func coastWith(t *testing.T, options sim.Options, hop time.Duration, more ...string) *sim.Network {
 	var row string
 	for i := range villages {
 		row += " " + string(village(i))
 	}
-	net, err := sim.New(chains(hop, append(more, row)...), sim.Options{Seed: 1})
+	net, err := sim.New(chains(hop, append(more, row)...), options)
 	if err != nil {
 		t.Fatal(err)
 	}

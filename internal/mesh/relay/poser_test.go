@@ -188,9 +188,6 @@ func TestMailGetsPastAPoserOfEitherEndOnEitherWay(t *testing.T) {
 	for _, liar := range []identity.Name{"c", "d", "e", "q", "x"} {
 		for seed, victims := range [][]identity.Name{{"clinic"}, {"home"}, {"clinic", "home"}} {
 			t.Run(fmt.Sprint(liar, victims), func(t *testing.T) {
-				if liar == "c" && len(victims) == 2 { // no honest relay lies between it and the fork
-					knownissue.Expect(t, liarIssue)
-				}
 				net := town(t, uint64(seed), "b p q r s x f")
 				for _, victim := range victims {
 					pose(net, liar, victim, field.Top, false)
@@ -223,18 +220,98 @@ func drawLookUps(t *testing.T, beside string) {
 	expectReceipt(t, net, "home", "n30", 4*time.Minute)
 }
 
+func TestMailGetsPastLandmarksThatAllIgnoreLookUps(t *testing.T) { refuseLookUps(t, false) }
+
 // The name then looks like one that is off, for which nobody calls.
 func TestMailGetsPastLandmarksThatAllDenyAName(t *testing.T) {
 	knownissue.Expect(t, liarIssue)
-	const verbLookUp = 9
+	refuseLookUps(t, true)
+}
+
+func refuseLookUps(t *testing.T, deny bool) {
+	const verbLookUp, verbFound, absence = 9, 11, 8
 	net := coast(t, 5*time.Millisecond)
 	net.Settle(sim.SettleLimit)
 	for _, name := range net.Names() {
 		tamper(net, name, func(r *relay.Relay, _ time.Duration) {
-			if r.Landmark != 0 {
-				r.Sift(func(_ time.Duration, p *relay.Packet) bool { return p.Payload[0] != verbLookUp })
+			if r.Landmark == 0 {
+				return
 			}
+			r.Sift(func(now time.Duration, p *relay.Packet) bool {
+				if deny && p.Payload[0] == verbLookUp {
+					denial := relay.Anchors{}.Append(append(wire.AppendID([]byte{verbFound}, village(39).ID()), absence))
+					r.Send(now, &relay.Packet{Kind: relay.Directory, To: relay.Address{ID: p.From, Anchors: p.FromAnchors}, Payload: denial})
+				}
+				return p.Payload[0] != verbLookUp
+			})
 		})
 	}
 	expectReceipt(t, net, "n0", "n39", 4*time.Minute)
+}
+
+// Each sends as many as the others will pass on for one name.
+func TestMembersCannotUseUpALinksRationOfBeacons(t *testing.T) {
+	var callers []identity.Name
+	leaves := []string{"home liar"}
+	for i := range 30 {
+		callers = append(callers, identity.Name(fmt.Sprint("caller", i)))
+		leaves = append(leaves, fmt.Sprintf("%c %s", "abcfgh"[i%6], callers[i]))
+	}
+	for seed := range uint64(3) {
+		net := town(t, seed, leaves...)
+		pose(net, "liar", "clinic", field.Top, false)
+		for round := 0; len(net.Outcomes("home")) == 0; round++ {
+			if round == 6 {
+				net.Send("home", mail.Offer{To: "clinic", Body: make([]byte, 4000)})
+			} else if round == 6+12 {
+				t.Fatalf("seed %d: no receipt after a minute", seed)
+			}
+			for _, name := range callers {
+				tamper(net, name, func(r *relay.Relay, now time.Duration) { r.CallUnrationed(now, r.ID()) })
+				net.Run(5 * time.Second / time.Duration(len(callers)))
+			}
+		}
+	}
+}
+
+func TestAPosersVictimCanWriteToManyNames(t *testing.T) {
+	net := coast(t, 5*time.Millisecond, "n1 liar")
+	net.Settle(sim.SettleLimit)
+	pose(net, "liar", "n0", field.Top, true)
+	net.Run(20 * time.Second)
+	const names = 30
+	for i := range names {
+		net.Send("n0", mail.Offer{To: village(villages - 1 - i), Body: make([]byte, 4000)})
+	}
+	if net.Run(time.Minute); len(net.Outcomes("n0")) != names {
+		t.Fatalf("%d of %d receipts have come", len(net.Outcomes("n0")), names)
+	}
+}
+
+// The poser is above neither end in its own field. At 33 hops it is about as far from the sender as the anchor is.
+func TestMailGetsPastAPoserWithPartOfAnAnchorsCurrent(t *testing.T) {
+	for _, hops := range []int{2, 28, 33} {
+		t.Run(fmt.Sprint(hops), func(t *testing.T) {
+			branch := "n1"
+			for i := range hops {
+				branch += fmt.Sprint(" b", i)
+			}
+			net := coast(t, 5*time.Millisecond, branch+" liar")
+			net.Settle(sim.SettleLimit)
+			expectReceipt(t, net, "n0", "n39", 10*time.Second)
+			anchors := net.Node("n39").Status().Anchors
+			tamper(net, "liar", func(r *relay.Relay, now time.Duration) {
+				r.SwallowFor(village(39).ID())
+				for _, id := range anchors {
+					r.Fields.Hold(now, id, field.Top)
+				}
+			})
+			net.Run(20 * time.Second)
+			for _, within := range []time.Duration{30 * time.Second, 2 * time.Second} {
+				for range 20 {
+					expectReceipt(t, net, "n0", "n39", within)
+				}
+			}
+		})
+	}
 }

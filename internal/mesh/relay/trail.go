@@ -19,18 +19,13 @@ const (
 	ownBurst = 4
 	ownGap   = 20 * time.Second
 
-	// Those that one link carries each way, whoever made them. A node checks twice as many of one friend's.
-	linkBurst = 16
-	linkGap   = 500 * time.Millisecond
-	linkShare = 50 // they take at most one part in this many of its time
-	// A shortage of processor time silences names, and the calls for them must not add to it.
-	linkGapPerLag = 500
-
-	// A relay that has carried a pair's packets on a trail within usedFor passes on their call, and an answer within
-	// answeredIn, only after heldFor.
+	// A relay that has carried one of a pair's packets on a trail within usedFor, and hears their call, passes on that
+	// trail's beacons for the next answeredIn only after heldFor.
 	usedFor    = 2 * time.Minute
 	answeredIn = 15 * time.Second
 	heldFor    = 500 * time.Millisecond
+	// A trail that has brought a datagram within this time works.
+	worksFor = 10 * time.Second
 
 	// A hidden node's beacon calls for everybody, and gets no answer.
 	everybody wire.ID = 0
@@ -44,41 +39,36 @@ const (
 // come, so a liar is on a trail only if it really is on the quickest way. The two ends then send each other's packets
 // along the trails. All other packets follow the fields as ever.
 //
-// A call between two that use a trail says that it has failed. So its relays hold their beacons back, and another way wins
-// if there is one. A third node's call is not held, or a liar could move a trail that works.
+// A call between two that use trails says that one has failed. So its relays hold its beacon back, and another way wins
+// if there is one. A third node's call is not held, or a liar could move a trail that works. A node whose own trail works
+// leaves every other call unanswered, or the two trails could take turns at leading through the liar.
 //
 // A liar can also keep a node from its anchors. One that finds itself hidden so floods a beacon that all senders follow.
 type trails struct {
 	to     map[wire.ID]*trail
-	serial uint64  // of this node's last beacon
+	own    lastBeacon
+	serial uint64  // that its next beacon must go past
 	called wire.ID // by its last call, or else its own
 
 	calls, answers Bucket
-	showAt         time.Duration
-	held           []heldBeacon // oldest first
-}
-
-type heldBeacon struct {
-	beacon
-	by    wire.ID
-	until time.Duration
+	showAt, owedAt time.Duration
+	held           []*trail // oldest first
 }
 
 type trail struct {
-	beacon
-	by                     wire.ID // the friend
-	expires                time.Duration
-	usedWith               wire.ID // the other end of the last packet that was relayed on it
+	lastBeacon
+	by, failedBy           wire.ID // friends
+	expires, heldUntil     time.Duration
+	usedWith               wire.ID // the sender of the last packet that was relayed on it
 	usedUntil, failedUntil time.Duration
-	followed               bool // by this node's own packets
+	heardUntil             time.Duration // its origin's datagrams are coming by this node's own trail
+	answered               bool          // its origin's last call for this node
+	followed               bool          // by this node's own packets
 	ration                 Bucket
 }
 
-// beaconRations are a port's part in that.
-type beaconRations struct{ sent, checked Bucket }
-
 func newTrails(id wire.ID, seed identity.Seed) trails {
-	return trails{to: map[wire.ID]*trail{}, called: id, serial: uint64(identity.Dice(seed.Derive("beacons")).Uint32())}
+	return trails{to: map[wire.ID]*trail{}, called: id, owedAt: wire.Never, serial: uint64(identity.Dice(seed.Derive("beacons")).Uint32())}
 }
 
 func (ts *trails) find(now time.Duration, id wire.ID) *trail {
@@ -102,40 +92,30 @@ func (ts *trails) open(now time.Duration, id wire.ID) *trail {
 	return ts.to[id]
 }
 
-// use notes a packet that is relayed on a trail. It counts for both ends, so that their trails leave a way together.
+// use notes a packet that is relayed on a trail.
 func (ts *trails) use(now time.Duration, p *Packet) {
-	for _, pair := range [...][2]wire.ID{{p.From, p.To.ID}, {p.To.ID, p.From}} {
-		if t := ts.to[pair[0]]; t != nil {
-			t.usedWith, t.usedUntil = pair[1], now+usedFor
-		}
+	if t := ts.to[p.To.ID]; t != nil {
+		t.usedWith, t.usedUntil = p.From, now+usedFor
 	}
 }
 
-// hearCall marks the trails of a pair that this node has relayed for.
+// hearCall marks the trails on which this node has relayed for a pair.
 func (ts *trails) hearCall(now time.Duration, from, to wire.ID) {
-	caller, called := ts.to[from], ts.to[to]
-	used := func(t *trail, with wire.ID) bool { return t != nil && t.usedWith == with && now < t.usedUntil }
-	if used(caller, to) || used(called, from) {
-		if caller.failedUntil = now + answeredIn; called != nil {
-			called.failedUntil = caller.failedUntil
+	for _, pair := range [...][2]wire.ID{{from, to}, {to, from}} {
+		if t := ts.to[pair[0]]; t != nil && t.usedWith == pair[1] && now < t.usedUntil {
+			t.failedBy, t.failedUntil = t.by, now+answeredIn
 		}
 	}
 }
 
-func (ts *trails) due() time.Duration {
-	if len(ts.held) == 0 {
-		return wire.Never
-	}
-	return ts.held[0].until
-}
-
-func (r *Relay) passHeldBeacons(now time.Duration) {
-	for ts := &r.trails; ts.due() <= now; ts.held = ts.held[1:] {
-		r.flood(now, &ts.held[0].beacon, r.Links.Find(ts.held[0].by))
+// Genuine says that a packet which has arrived is from the node that it names.
+func (r *Relay) Genuine(now time.Duration, p *Packet) {
+	if t := r.trails.to[p.From]; t != nil && p.onTrail {
+		t.heardUntil = min(now+worksFor, r.trails.own.at+TrailLife-worksFor)
 	}
 }
 
-// Show is for a node that is hidden, for as long as it is.
+// Show is for a node that is hidden or posed as, for as long as it is.
 func (r *Relay) Show(now time.Duration) {
 	if now >= r.trails.showAt && r.sendBeacon(now, new(Bucket), everybody) {
 		r.trails.showAt = now + showGap
@@ -187,23 +167,9 @@ func (r *Relay) sendBeacon(now time.Duration, ration *Bucket, calls wire.ID) boo
 	r.Beacons++
 	b := beacon{serial: r.trails.serial, calls: calls, origin: r.self.Certificate}
 	b.signature = r.self.Keys.Sign(beaconPurpose, b.claim())
-	r.flood(now, &b, nil)
+	r.trails.own.replace(now, &b)
+	r.flood(now, &r.trails.own, nil)
 	return true
-}
-
-func (r *Relay) flood(now time.Duration, b *beacon, from *link.Link) {
-	for l := range r.Links.All() {
-		if l != from {
-			r.passBeacon(now, l, b)
-		}
-	}
-}
-
-func (r *Relay) passBeacon(now time.Duration, l *link.Link, b *beacon) {
-	gap := max(linkGap, linkGapPerLag*min(r.Links.Lag(now), shortOfTime), linkShare*l.Airtime(longestBeacon+overhead))
-	if l.State().InCircuit() && r.ports[l.Slot].beacons.sent.Take(now, 1, linkBurst, gap) == 0 {
-		r.SendBy(now, l.Slot, &Packet{Kind: Beacon, Upkeep: true, To: Address{ID: l.ID}, Payload: b.encode()})
-	}
 }
 
 func (r *Relay) hearBeacon(now time.Duration, from *link.Link, p *Packet) error {
@@ -214,7 +180,9 @@ func (r *Relay) hearBeacon(now time.Duration, from *link.Link, p *Packet) error 
 	id := b.origin.Name.ID()
 	if t := r.trails.find(now, id); t != nil && t.origin == b.origin && b.serial <= t.serial {
 		if b.serial < t.serial { // its origin may have restarted, and must learn what to go past
-			r.passBeacon(now, from, &t.beacon)
+			r.passBeacon(now, from, &t.lastBeacon)
+		} else if now < t.heldUntil && t.by == t.failedBy { // this copy has not come through here, so it lays no circle
+			t.by = from.ID
 		}
 		return nil
 	}
@@ -237,14 +205,17 @@ func (r *Relay) layTrail(now time.Duration, from *link.Link, id wire.ID, b *beac
 	if t == nil || t.ration.Take(now, 1, 4*ownBurst, ownGap/4) > 0 {
 		return
 	}
-	t.beacon, t.by, t.expires = *b, from.ID, now+TrailLife
-	if r.trails.hearCall(now, id, b.calls); now < t.failedUntil {
-		r.trails.held = append(r.trails.held, heldBeacon{*b, from.ID, now + heldFor})
-	} else {
-		r.flood(now, b, from)
+	r.trails.hearCall(now, id, b.calls)
+	t.replace(now, b)
+	switch t.by, t.expires = from.ID, now+TrailLife; {
+	case now < t.heldUntil:
+	case now < t.failedUntil:
+		r.hold(now, t)
+	default:
+		r.flood(now, &t.lastBeacon, from)
 	}
 	if t.followed = t.followed || b.calls == r.id || b.calls == everybody; b.calls == r.id {
-		r.sendBeacon(now, &r.trails.answers, r.id)
+		t.answered = (!t.answered || now >= t.heardUntil) && r.sendBeacon(now, &r.trails.answers, r.id)
 	}
 }
 

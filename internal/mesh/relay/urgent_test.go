@@ -75,7 +75,7 @@ func forgeUrgentBodies(t *testing.T, cameBy int) {
 	for range UrgentBurst {
 		r.admit(0, &Packet{From: 4, To: Address{ID: 2}, Hops: 1, Urgent: true, cameBy: cameBy})
 	}
-	genuine := &Packet{From: 4, To: Address{ID: 6}, Hops: 1, Urgent: true, cameBy: 2}
+	genuine := &Packet{From: 4, To: Address{ID: 2}, Hops: 1, Urgent: true, cameBy: 2}
 	if r.admit(0, genuine); !genuine.Urgent {
 		t.Fatal("bodies that were forged in a sender's name have made its own ordinary")
 	}
