@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -125,4 +126,34 @@ func TestMailThatAFriendBringsBackLateKeepsItsAge(t *testing.T) {
 			w.wantAge(1, accepted)
 		})
 	}
+}
+
+func TestAFriendTimesARestartAfterALongRun(t *testing.T) {
+	t.Parallel()
+	const off = 3 * time.Minute
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Run(3 * time.Hour)
+	accepted := w.Now()
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Run(5 * time.Second)
+	w.restart("clinic", func(name identity.Name) { w.Run(off); w.StepClock(name, -off) })
+	w.wantAge(1, accepted+off/50)
+}
+
+func TestAFriendThatStayedOnIsHeardThoughAnotherAnswersFirst(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Run(5 * time.Second)
+	w.Pause("c2")
+	w.restart("c1")
+	w.restart("clinic", func(name identity.Name) { w.StepClock(name, 24*time.Hour) })
+	w.Run(6 * time.Second)
+	w.Resume("c2")
+	w.Run(resumption)
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		if list, _, err := n.Inbox(now, "", 1); len(list) != 1 || list[0].Age > time.Minute {
+			t.Error(list, err)
+		}
+	})
 }

@@ -15,6 +15,7 @@ const (
 	// A node that restarts with such a clock knows how long it ran only from what it last wrote down. It writes
 	// at least once in this share of a deadline, or in a second.
 	readingsPerDeadline = 8
+	longestUnwritten    = 5 * time.Minute
 )
 
 // deadlineSlack says how much sooner or later than the true time a sender may take a deadline to fall, for a
@@ -44,7 +45,7 @@ func (l *life) deadlineSlack(first, last, deadline time.Duration) (early, late t
 		if doubted && off.To != forever {
 			// It wrote nothing while it was paused, full or catching up just before.
 			from := min(max(l.absent.Next(off.From).From, started), off.From)
-			late += off.To - from + max(time.Second, deadline/readingsPerDeadline)
+			late += off.To - from + min(max(time.Second, deadline/readingsPerDeadline), longestUnwritten)
 		}
 		started = off.To
 	}

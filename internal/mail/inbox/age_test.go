@@ -169,16 +169,26 @@ func TestAClockThatIsSetAsADiskIsReplacedAgesNoLateMail(t *testing.T) {
 }
 
 func TestAnAgeOutlastsARestartWithNoDate(t *testing.T) {
-	s := newScript(t)
-	s.Own.Ahead = -decades
-	taken := s.takesFrom("far", 1)
-	s.Wait(time.Hour)
-	s.Log.KeepTime(s.Now, wire.Never)
-	s.Wait(time.Minute)
-	ran := s.Now - taken
-	s.restart()
-	if list, err := s.in.Read(s.Now, new(feed.Cursor), new(feed.Names), 1); len(list) != 1 || list[0].Age < ran/2 {
-		t.Errorf("after %s of running: %+v, %v", ran, list, err)
+	for _, c := range []struct {
+		runs       int
+		each, lost time.Duration
+		orderly    bool
+	}{{1, 3*time.Hour + 24*time.Minute, 5 * time.Minute, false}, {1, 3*time.Hour + 34*time.Minute, 5 * time.Minute, false}, {10, 4 * time.Minute, 5 * time.Minute, false}, {3, time.Hour, 5 * time.Second, true}} {
+		s := newScript(t)
+		s.Own.Ahead = -decades
+		s.takesFrom("far", 1)
+		ran := time.Minute
+		for range c.runs {
+			if s.Wait(c.each); c.orderly {
+				s.Log.RememberAtOnce(s.Now)
+				s.Wait(time.Second)
+			}
+			ran += c.each
+			s.restart()
+		}
+		if list, err := s.in.Read(s.Now, new(feed.Cursor), new(feed.Names), 1); len(list) != 1 || list[0].Age < ran-c.lost {
+			t.Errorf("after %s of running: %+v, %v", ran, list, err)
+		}
 	}
 }
 

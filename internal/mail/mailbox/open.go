@@ -50,14 +50,14 @@ func (l *loading) replay(record maillog.Record) {
 // longestStart is how long a boot may wait to hear its friends.
 const longestStart = 10 * time.Second
 
-// loadOn does a step of the replay, and returns when the box can open. Before it fails letters by the time of day alone,
+// loadOn does a step of the replay, and returns when the box can open. Before it goes by the time of day alone,
 // or opens with no date, each friend gets its chance to time the restart.
 func (b *Box) loadOn(now time.Duration) (opensAt time.Duration) {
 	l, friends := b.loading, b.log.Friends
 	if !b.log.ReplayStep(l.replay) {
 		return now + 1
 	}
-	if len(friends.Readings()) < len(friends.Names()) && l.clocks.Unwitnessed(now) && (b.log.TimeOfDay() == 0 || l.outbox.RanOutWithin(now, b.log.Off())) {
+	if len(friends.Readings()) < len(friends.Names()) && l.clocks.Unwitnessed(now) && (b.log.TimeOfDay() == 0 || len(friends.Readings()) > 0 || l.outbox.RanOutWithin(now, b.log.Off())) {
 		return b.bootAt + longestStart
 	}
 	return now

@@ -38,7 +38,7 @@ const (
 	BriefKind  = batch.BriefKind
 
 	RecordOverhead = batch.RecordOverhead
-	RereadAfter    = copies.RereadAfter
+	RereadGap      = copies.RereadGap
 )
 
 // MarkOf undoes [Log.Key].

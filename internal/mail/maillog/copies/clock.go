@@ -12,17 +12,20 @@ const (
 	earliestWall = 1_577_836_800
 	latestWall   = 3_471_292_800
 
-	// RereadAfter is how often a friend's clock is read. It times a restart only to within its drift since then.
-	RereadAfter = 6 * time.Hour
-	// rereadGap is how often it is checked whether one is due.
-	rereadGap = 5 * time.Minute
+	// A friend times a restart only to within its drift since its clock was read. So that is done again this often, and
+	// when there is new mail to time. That is no sooner than the gap, and takes at most this part of the friend's link.
+	rereadAfter = 6 * time.Hour
+	RereadGap   = 5 * time.Minute
+	rereadShare = 10_000
+	rereadSize  = 1 << 10
 )
 
 // clocks are what is known of the friends'.
 type clocks struct {
 	readings []Reading
 	readFrom []identity.Name
-	rereadAt time.Duration
+	rereadAt time.Duration // when it is next checked whether one is due
+	timedAt  time.Duration // when there was last new mail
 }
 
 // A Reading says that a friend's monotonic clock read Clock at some moment between this node's Asked and Heard.
@@ -43,15 +46,32 @@ func (c *clocks) noteReading(from identity.Name, r Reading) {
 	}
 }
 
+// Time says that an age or a deadline begins now.
+func (fs *Friends) Time(now time.Duration) {
+	if now >= fs.timedAt+time.Second {
+		fs.timedAt, fs.rereadAt = now, now
+	}
+}
+
 // Reread begins a new session with each idle friend whose clock was read long ago, since only its answer has that.
-func (fs *Friends) Reread(now time.Duration) {
+// New mail gets its copies first.
+func (fs *Friends) Reread(now time.Duration, copying bool) {
 	if now < fs.rereadAt {
 		return
 	}
-	fs.rereadAt = now + rereadGap
+	fs.rereadAt = now + RereadGap
 	for i, r := range fs.readings {
-		if f := fs.roster.friend(fs.readFrom[i]); f != nil && f.up && !f.owes() && now >= r.Heard+RereadAfter {
+		old, beforeMail := now >= r.Heard+rereadAfter, fs.timedAt-r.Heard
+		if !old && beforeMail < RereadGap {
+			continue
+		}
+		switch f := fs.roster.friend(fs.readFrom[i]); {
+		case f == nil || !f.up:
+		case !old && beforeMail < rereadShare*8*rereadSize*time.Millisecond/time.Duration(max(1, f.kbitPerS)):
+		case !f.owes() && (old || !copying):
 			fs.renew(now, f)
+		case !old:
+			fs.rereadAt = now
 		}
 	}
 }
