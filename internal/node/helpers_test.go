@@ -62,7 +62,12 @@ func randomGraph(dice *rand.Rand, nodes, extraLinks int) (links []sim.Link) {
 
 func settled(t *testing.T, seed uint64, links ...sim.Link) *sim.Network {
 	t.Helper()
-	net, err := sim.New(links, sim.Options{Seed: seed})
+	return settledWith(t, sim.Options{Seed: seed}, links...)
+}
+
+func settledWith(t *testing.T, options sim.Options, links ...sim.Link) *sim.Network {
+	t.Helper()
+	net, err := sim.New(links, options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -40,6 +40,7 @@ type drill struct {
 	counter *tally.Counter
 	sent    []*drillAlert
 	owed    map[identity.Name][]string // ids, in order
+	latest  string                     // the key of the latest roll call
 	gaveUp  bool                       // so an alert may have lost its place
 }
 
@@ -85,14 +86,23 @@ func (d *drill) send(asks bool, first *drillAlert, absent int) {
 	if first != nil {
 		a.offer.ReplyTo, a.offer.Body = first.ID, first.Body
 	}
-	var names []identity.Name
-	for i := range absent {
+	accepted := false
+	if a.Alert, accepted = d.start(a.offer, append(absentNames(absent), d.homes[:1+d.dice.IntN(len(d.homes))]...)); accepted {
+		if d.sent = append(d.sent, a); a.first == a {
+			d.latest = a.Key
+		}
+	}
+}
+
+func absentNames(count int) (names []identity.Name) {
+	for i := range count {
 		names = append(names, identity.Name(fmt.Sprint("absent-", i)))
 	}
-	accepted := false
-	if a.Alert, accepted = d.start(a.offer, append(names, d.homes[:1+d.dice.IntN(len(d.homes))]...)); accepted {
-		d.sent = append(d.sent, a)
-	}
+	return names
+}
+
+func (d *drill) cancel(id string) {
+	d.Do("office", func(n *node.Node, now time.Duration) { n.CancelAlert(now, id, func(mail.AlertState, error) {}) })
 }
 
 // correct does as the guide says.
@@ -102,8 +112,10 @@ func (d *drill) correct(a *drillAlert) {
 		names = append(names, home)
 	}
 	if corrected, accepted := d.start(a.offer, names); accepted {
-		d.Do("office", func(n *node.Node, now time.Duration) { n.CancelAlert(now, a.ID, func(mail.AlertState, error) {}) })
-		a.Alert = corrected
+		d.cancel(a.ID)
+		if a.Alert = corrected; a.first == a { // "voltmesh tally" now shows that one
+			d.latest = a.Key
+		}
 	}
 }
 
@@ -208,29 +220,73 @@ func (d *drill) judge(home identity.Name) {
 	})
 }
 
-func TestDrawnRollCallsReachAllInOrderAndCountEachLatestAnswer(t *testing.T) {
-	drawSeeds(t, func(t *testing.T, seed uint64, dice *rand.Rand) {
-		d := &drill{t: t, dice: dice, homes: []identity.Name{"ana", "ben", "cai"}, counter: new(tally.Counter), owed: map[identity.Name][]string{}}
-		var links []sim.Link
-		for _, name := range append([]identity.Name{"office"}, d.homes...) {
-			links = append(links, cable(name, "mast", 5*ms, 10_000), cable(name, "shop", 5*ms, 10_000))
+// judgeLatest fails if an earlier roll call would pass for the latest.
+func (d *drill) judgeLatest() {
+	d.Do("office", func(n *node.Node, _ time.Duration) {
+		if all := n.Questions(); len(all) > 0 && !d.gaveUp && !slices.ContainsFunc(all, func(q mail.Alert) bool { return q.Key == d.latest }) {
+			d.t.Errorf("the roll call %s is forgotten before %s", d.latest, all[len(all)-1].ID)
 		}
-		d.Network = settled(t, seed, links...)
-		d.IgnoreInbox("office", true)
+	})
+}
+
+// strain adds a full disk, or a roll call that soon ends, to a step.
+func (d *drill) strain() {
+	switch kind := d.dice.IntN(5); kind {
+	case 0:
+		d.SetDiskFull("office", true)
+		if home := d.home(); !d.Running(home) {
+			d.Start(home)
+		}
 		d.Run(time.Minute)
-		d.CutPower(d.home())
-		d.send(true, nil, 1100*dice.IntN(2))
-		for range 20 {
-			d.step()
-		}
-		for _, home := range d.homes {
-			if !d.Running(home) {
-				d.Start(home)
+		d.SetDiskFull("office", false)
+	case 1, 2:
+		text := fmt.Sprint("brief ", d.Now())
+		offer := mail.Offer{Body: []byte(text), IdempotencyKey: text, Deadline: [...]time.Duration{1: 10 * time.Second, 2: 24 * time.Hour}[kind]}
+		offer.Ask = []string{"Safe", "Need help"}
+		if a, accepted := d.start(offer, absentNames([...]int{1, 20, 30_000}[d.dice.IntN(3)])); accepted {
+			if d.latest = a.Key; kind == 2 {
+				d.cancel(a.ID)
 			}
 		}
-		d.Run(3 * time.Minute)
-		for _, home := range d.homes {
-			d.judge(home)
+		d.Run(time.Minute)
+	}
+	d.step()
+}
+
+func playDrill(t *testing.T, options sim.Options, dice *rand.Rand, step func(*drill)) {
+	d := &drill{t: t, dice: dice, homes: []identity.Name{"ana", "ben", "cai"}, counter: new(tally.Counter), owed: map[identity.Name][]string{}}
+	var links []sim.Link
+	for _, name := range append([]identity.Name{"office"}, d.homes...) {
+		links = append(links, cable(name, "mast", 5*ms, 10_000), cable(name, "shop", 5*ms, 10_000))
+	}
+	d.Network = settledWith(t, options, links...)
+	d.IgnoreInbox("office", true)
+	d.Run(time.Minute)
+	d.CutPower(d.home())
+	d.send(true, nil, 1100*dice.IntN(2))
+	for range 20 {
+		step(d)
+		d.judgeLatest()
+	}
+	for _, home := range d.homes {
+		if !d.Running(home) {
+			d.Start(home)
 		}
+	}
+	d.Run(3 * time.Minute)
+	for _, home := range d.homes {
+		d.judge(home)
+	}
+}
+
+func TestDrawnRollCallsReachAllInOrderAndCountEachLatestAnswer(t *testing.T) {
+	drawSeeds(t, func(t *testing.T, seed uint64, dice *rand.Rand) {
+		playDrill(t, sim.Options{Seed: seed}, dice, (*drill).step)
+	})
+}
+
+func TestDrawnRollCallsHoldOnSmallBudgets(t *testing.T) {
+	drawSeeds(t, func(t *testing.T, seed uint64, dice *rand.Rand) {
+		playDrill(t, sim.Options{Seed: seed, Memory: 2 << 20 << dice.IntN(4)}, dice, (*drill).strain)
 	})
 }
