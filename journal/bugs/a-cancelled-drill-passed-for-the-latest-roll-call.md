@@ -9,3 +9,6 @@
 **Cost.** Its memory is held for as long.
 
 **Test.** `TestTheLatestRollCallOutlastsEveryEarlierOne`.
+
+**The search.** `go test ./internal/node -run DrawnRoll -drawn.seeds 30` now judges this after each step, and also draws small budgets, full disks and roll calls that end.
+In the simulator, 9ca07a8 fails 7 of 30 plain seeds and 12 of 30 small ones.

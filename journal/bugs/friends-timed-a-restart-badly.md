@@ -18,6 +18,8 @@
 
 **Fix.** New mail has the clocks read again once it is copied, if their readings are over 5 minutes old. A slow link waits longer, so that this takes about a ten-thousandth of it.
 
+**Wrong guess.** A first form went by each link's rate alone. That made mail late among 13 friends on one channel of 32 kbit/s. The wait now also grows with the square of the friends.
+
 **Rejected.** Taking the middle of the bounds. Clocks that really differ would fail mail early.
 
 **Cost.** While mail flows, a new session with each friend and a note every 5 minutes. `covered` is false for that round trip.

@@ -11,11 +11,12 @@ import (
 
 // Answers are those to one roll call, at one moment. Any goroutine may read them. The zero value has none.
 type Answers struct {
+	ElsewhereSize int // about the most bytes that Elsewhere takes
+
 	parts  []part
 	ask    []string
 	sheets sheets
 	others []mail.Recipients // of the alerts besides the one that was asked for
-	names  int               // in those
 }
 
 // A part is one alert of a roll call.
@@ -47,12 +48,14 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 			other, unread := n.Alert(now, q.ID)
 			a.others, err = append(a.others, other.Recipients), cmp.Or(err, unread)
 			for _, count := range other.Counts {
-				a.names += count
+				a.ElsewhereSize += count * progressSize
 			}
 		}
 	}
 	return a, err
 }
+
+const progressSize = 64 // in a map
 
 // A Progress says how far a question has come to one name.
 type Progress struct{ Reached, Asking bool }
@@ -61,9 +64,6 @@ type Progress struct{ Reached, Asking bool }
 func (p Progress) With(state mail.State) Progress {
 	return Progress{p.Reached || state == mail.Delivered, p.Asking || state == mail.Unsent || state == mail.Pending}
 }
-
-// ElsewhereSize is about the most bytes that Elsewhere takes.
-func (a Answers) ElsewhereSize() int { return 64 * a.names }
 
 // Elsewhere returns the progress that the roll call's other alerts have made.
 func (a Answers) Elsewhere() map[identity.Name]Progress {

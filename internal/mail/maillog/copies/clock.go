@@ -60,6 +60,7 @@ func (fs *Friends) Reread(now time.Duration, copying bool) {
 		return
 	}
 	fs.rereadAt = now + RereadGap
+	sharers := time.Duration(len(fs.readings) * len(fs.readings)) // all these friends, and theirs, may be on one channel
 	for i, r := range fs.readings {
 		old, beforeMail := now >= r.Heard+rereadAfter, fs.timedAt-r.Heard
 		if !old && beforeMail < RereadGap {
@@ -67,7 +68,7 @@ func (fs *Friends) Reread(now time.Duration, copying bool) {
 		}
 		switch f := fs.roster.friend(fs.readFrom[i]); {
 		case f == nil || !f.up:
-		case !old && beforeMail < rereadShare*8*rereadSize*time.Millisecond/time.Duration(max(1, f.kbitPerS)):
+		case !old && beforeMail < sharers*rereadShare*8*rereadSize*time.Millisecond/time.Duration(max(1, f.kbitPerS)):
 		case !f.owes() && (old || !copying):
 			fs.renew(now, f)
 		case !old:
