@@ -107,7 +107,7 @@ func TestAnAlertGoesOutThoughItsSendersDiskFills(t *testing.T) {
 }
 
 func TestAnAlertsUnsentNameExpiresThoughAFriendOfItsSenderIsOff(t *testing.T) {
-	knownissue.Expect(t, "An alert waits for its sender's disk and friends")
+	knownissue.Expect(t, "An alert's end waits for its sender's friends")
 	w := twoTowns(t, 1, 2, 10_000)
 	w.Kill("h2")
 	w.startUnsent(urgentAlert("flood", crowd))
@@ -130,7 +130,7 @@ func TestALongAlertWaitsForNoDiskOrFriendOfItsSender(t *testing.T) {
 		w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
 	})
 	t.Run("friend", func(t *testing.T) {
-		knownissue.Expect(t, "An alert waits for its sender's disk and friends")
+		knownissue.Expect(t, "An alert's end waits for its sender's friends")
 		w := twoTowns(t, 1, 2, 10_000)
 		w.Kill("h2")
 		w.startUnsent(urgentAlert("flood", 2000))

@@ -215,7 +215,7 @@ func TestALetterThatWaitsForALongListHasItsStateAndItsPlace(t *testing.T) {
 }
 
 func TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail(t *testing.T) {
-	knownissue.Expect(t, "Mail to a name on a long list that is still being stored holds up other mail")
+	knownissue.Expect(t, "A long list that is still being stored can hold up other mail")
 	s, _ := corrected(t)
 	right := alertTo("wrong", 10_000)
 	right.ID = "right"
