@@ -118,3 +118,22 @@ func TestALeafWithOneAnchorLeavesItsRadioIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestARadioWithAirtimeInHandIsSoonBackAfterAFade(t *testing.T) {
+	for seed, fade := range []time.Duration{12 * time.Second, 25 * time.Second, 40 * time.Second, 90 * time.Second, 20 * time.Minute} {
+		t.Run(fade.String(), func(t *testing.T) {
+			net := rationed(t, uint64(seed), 9.6, 1, 1)
+			for i := range 6 {
+				deliverSize(t, net, nth(i%2), nth(1-i%2), 12, time.Minute)
+			}
+			net.Change(nth(0), nth(1), func(w *radio.Conditions) { w.Loss = 1 })
+			net.Send(nth(0), mail.Offer{To: nth(1), Body: []byte("need insulin"), Deadline: time.Hour})
+			before := len(net.Inbox(nth(1)))
+			net.Run(fade)
+			net.Change(nth(0), nth(1), func(w *radio.Conditions) { w.Loss = 0 })
+			if !net.RunUntil(30*time.Second, func() bool { return len(net.Inbox(nth(1))) > before }) {
+				t.Errorf("it has not arrived; the link is %+v", friendStatus(t, net, nth(0), nth(1)))
+			}
+		})
+	}
+}

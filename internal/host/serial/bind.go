@@ -19,8 +19,6 @@ import (
 
 const (
 	reopenPause = time.Second
-	// A device that no friend has is let go of after this long with nothing to send.
-	unusedAfter = 5 * time.Minute
 	mostQueued  = 64
 )
 
@@ -34,6 +32,7 @@ type Bind struct {
 
 	mu     sync.Mutex
 	radios map[string]*radio // by device
+	listed bool              // until Listen is first called, any radio may be used
 }
 
 type radio struct {
@@ -58,11 +57,24 @@ func NewBind(ctx context.Context, airtime File, receive func(from link.Endpoint,
 func (b *Bind) Listen(all []Address) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.listed = true
 	for _, r := range b.radios {
 		r.wanted = false
 	}
 	for _, a := range all {
 		b.use(a).wanted = true
+	}
+	for _, r := range b.radios {
+		if !r.wanted && r.served {
+			r.review()
+		}
+	}
+}
+
+// review has the device closed, if it is not wanted as it was opened. It needs the Bind's mutex.
+func (r *radio) review() {
+	if len(r.queue) == 0 {
+		r.queue <- nil
 	}
 }
 
@@ -88,9 +100,15 @@ func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := b.use(a)
-	if a.limited() && !r.accounted && len(r.queue) == 0 {
-		r.queue <- nil // has it opened anew, if the limit is new
+	if !b.listed {
+		b.use(a).wanted = true
+	}
+	r := b.radios[a.Device]
+	if r == nil || !r.wanted {
+		return true
+	}
+	if r.address = a; a.limited() && !r.accounted { // the limit may be new
+		r.review()
 	}
 	switch {
 	case len(r.queue) == mostQueued || r.failure != nil && r.failure != errNoAirtime || a.limited() && !r.accounted:
@@ -119,7 +137,7 @@ func (b *Bind) locked(do func()) {
 	do()
 }
 
-// serve opens a device again for as long as it is wanted. After that, the next packet does.
+// serve opens a device again for as long as it is wanted.
 func (b *Bind) serve(r *radio, a Address) {
 	for again := true; again; {
 		port, err := open(a)
@@ -132,6 +150,9 @@ func (b *Bind) serve(r *radio, a Address) {
 		b.locked(func() {
 			r.served = r.wanted && b.ctx.Err() == nil
 			again, a = r.served, r.address
+			for !again && len(r.queue) > 0 {
+				<-r.queue
+			}
 		})
 	}
 }
@@ -161,10 +182,9 @@ func (b *Bind) carry(r *radio, port serial.Port, opened Address) error {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-time.After(unusedAfter):
-			return nil
 		case frame := <-r.queue:
-			if a := address(); a.Baud != opened.Baud || a.limited() && !r.accounted {
+			var stale bool
+			if b.locked(func() { stale = !r.wanted || r.address.Baud != opened.Baud || r.address.limited() && !r.accounted }); stale {
 				return nil
 			}
 			b.writeAccount(r, opened)

@@ -70,3 +70,16 @@ func TestOnlyASerialPortIsOpened(t *testing.T) {
 		}
 	}
 }
+
+func TestARadioThatIsNoLongerListedIsGivenNothing(t *testing.T) {
+	b, a := NewBind(t.Context(), nil, nil), Address{Device: "radio", Baud: 9600, BitPerS: 9600, MTU: 255, Airtime: 100}
+	r := &radio{queue: make(chan []byte, mostQueued), served: true}
+	b.radios[a.Device] = r
+	for _, listed := range [][]Address{{a}, nil} {
+		b.Listen(listed)
+		b.Send(a, []byte("ping"))
+		if sent := <-r.queue != nil; sent != (listed != nil) || len(r.queue) > 0 {
+			t.Errorf("with %d listed, it sent: %v", len(listed), sent)
+		}
+	}
+}

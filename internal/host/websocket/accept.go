@@ -42,9 +42,14 @@ type incomingKey struct{}
 
 // Serve takes connections at any path, until the listener is closed. A reverse proxy may add TLS.
 func (b *Bind) Serve(listener net.Listener) error {
+	awaitRequests(listener)
+	return b.serve(listener)
+}
+
+func (b *Bind) serve(listener net.Listener) error {
 	server := &http.Server{Handler: http.HandlerFunc(b.accept), ConnContext: b.admit, MaxHeaderBytes: longestHeader, ErrorLog: log.New(io.Discard, "", 0)}
 	server.SetKeepAlivesEnabled(false)
-	return server.Serve(listener)
+	return server.Serve(persistentListener{listener})
 }
 
 func (b *Bind) admit(ctx context.Context, conn net.Conn) context.Context {
@@ -91,7 +96,7 @@ func (b *Bind) accept(w http.ResponseWriter, r *http.Request) {
 			b.receive(in, bytes.Clone(early[i]))
 		}
 	}
-	b.carry(conn, in.queue, func(packet []byte) bool {
+	b.carry(conn, 0, in.queue, func(packet []byte) bool {
 		b.mu.Lock()
 		if in.step != proven {
 			packets++

@@ -4,6 +4,7 @@ package websocket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -63,12 +64,18 @@ func (b *Bind) Send(to link.Endpoint, packet []byte) (ours bool) {
 	return true
 }
 
-// carry moves packets both ways until the connection fails, or take reports false for one that has come.
-func (b *Bind) carry(conn *ws.Conn, queue <-chan []byte, take func(packet []byte) bool) {
+// patience is longer than usual only if a heartbeat and its answer need that.
+func patience(roundTrip time.Duration) time.Duration {
+	return max(longestSilence, longestSilence/2+roundTrip)
+}
+
+// carry moves packets both ways until the connection fails, or take reports false for one that has come. It is told
+// a time that a round trip fits in, or 0 if the first packet will show that.
+func (b *Bind) carry(conn *ws.Conn, roundTrip time.Duration, queue <-chan []byte, take func(packet []byte) bool) {
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
 	defer conn.CloseNow()
-	silence := time.AfterFunc(longestSilence, cancel)
+	silence := time.AfterFunc(patience(cmp.Or(roundTrip, dialTimeout/2)), cancel)
 	defer silence.Stop()
 	go func() {
 		defer cancel()
@@ -84,9 +91,10 @@ func (b *Bind) carry(conn *ws.Conn, queue <-chan []byte, take func(packet []byte
 		}
 	}()
 	conn.SetReadLimit(link.MaxPacket)
-	for {
+	for began := time.Now(); ; {
 		_, packet, err := conn.Read(ctx)
-		if silence.Reset(longestSilence); err != nil || !take(packet) {
+		roundTrip = cmp.Or(roundTrip, time.Since(began))
+		if silence.Reset(patience(roundTrip)); err != nil || !take(packet) {
 			return
 		}
 	}

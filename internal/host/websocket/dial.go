@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	// dialTimeout leaves time for a second try within the 30 s in which mail must resume.
-	dialTimeout = 15 * time.Second
+	// tryGap leaves time for a second try within the 30 s in which mail must resume.
+	tryGap = 15 * time.Second
+	// Earlier tries go on meanwhile, up to this long, since each takes several round trips.
+	dialTimeout = 6 * tryGap
 	// redialGap is the least time between two connections to one URL.
 	redialGap = time.Second
 	// failureMemory outlasts the gap between a link's dials.
@@ -72,20 +74,57 @@ func (b *Bind) dial(to URL, packet []byte) chan<- []byte {
 }
 
 func (b *Bind) keep(to URL, o *outgoing, queue <-chan []byte) {
+	first := b.tryUntilOneEnds(to, o)
 	b.mu.Lock()
-	dial, proof := o.dial, o.proof
-	o.dial, o.proof = nil, nil
+	o.failure = first.err
 	b.mu.Unlock()
-	conn, err := b.connect(to, dial, proof)
-	b.mu.Lock()
-	o.failure = err
-	b.mu.Unlock()
-	if err == nil {
-		b.carry(conn, queue, func(packet []byte) bool { b.receive(to, packet); return true })
+	if first.err == nil {
+		b.carry(first.conn, first.took, queue, func(packet []byte) bool { b.receive(to, packet); return true })
 	}
 	b.mu.Lock()
 	o.queue = nil
 	b.mu.Unlock()
+}
+
+// A try is how one attempt to connect has ended.
+type try struct {
+	conn *ws.Conn
+	took time.Duration
+	err  error
+}
+
+func (b *Bind) tryUntilOneEnds(to URL, o *outgoing) try {
+	ctx, cancel := context.WithTimeout(b.ctx, dialTimeout)
+	defer cancel()
+	for ended := make(chan try); ; {
+		b.mu.Lock()
+		dial, proof := o.dial, o.proof
+		o.dial, o.proof = nil, nil
+		b.mu.Unlock()
+		go func() {
+			began := time.Now()
+			conn, err := b.connect(ctx, to, dial, proof)
+			select {
+			case ended <- try{conn, time.Since(began), err}:
+			case <-ctx.Done():
+				if err == nil {
+					conn.CloseNow()
+				}
+			}
+		}()
+		select {
+		case first := <-ended:
+			return first
+		case <-ctx.Done():
+			return try{err: ctx.Err()}
+		case <-time.After(tryGap):
+		}
+		b.mu.Lock()
+		for o.failure = context.DeadlineExceeded; len(o.queue) > 0; { // a stranger may send only a few packets
+			<-o.queue
+		}
+		b.mu.Unlock()
+	}
 }
 
 // Failure says why the latest connection to an endpoint could not be made, if so.
@@ -100,13 +139,11 @@ func (b *Bind) Failure(to link.Endpoint) error {
 }
 
 // connect follows no redirect, so a card leads only where it says.
-func (b *Bind) connect(to URL, early ...[]byte) (*ws.Conn, error) {
+func (b *Bind) connect(ctx context.Context, to URL, early ...[]byte) (*ws.Conn, error) {
 	header := http.Header{}
 	for _, packet := range early {
 		header.Add(dialHeader, base64.StdEncoding.EncodeToString(packet))
 	}
-	ctx, cancel := context.WithTimeout(b.ctx, dialTimeout)
-	defer cancel()
 	client := &http.Client{Transport: opener{b.proxy, &b.places}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	conn, _, err := ws.Dial(ctx, string(to), &ws.DialOptions{HTTPClient: client, HTTPHeader: header})
 	if cause, ok := errors.AsType[*url.Error](err); ok {

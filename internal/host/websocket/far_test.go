@@ -6,6 +6,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
+
+	ws "github.com/coder/websocket"
 )
 
 // A stranger's time can be shorter than a round trip.
@@ -17,4 +20,21 @@ func TestAFriendsProofGoesWithItsRequest(t *testing.T) {
 	if got := <-early; got != base64.StdEncoding.EncodeToString([]byte(sealed)) {
 		t.Errorf("the request has %q", got)
 	}
+}
+
+func TestAFarFriendsAnswerIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-r.Context().Done():
+			return
+		case <-time.After(tryGap + time.Second):
+		}
+		if conn, err := ws.Accept(w, r, nil); err == nil {
+			conn.Write(t.Context(), ws.MessageBinary, []byte(dial))
+			conn.Close(ws.StatusNormalClosure, "")
+		}
+	}))
+	defer server.Close()
+	calling(t, nil).echo(t, URL("ws://"+server.Listener.Addr().String()), dial)
 }

@@ -19,15 +19,16 @@ type places struct {
 func (p *places) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	if last, known := p.last.Load(address); known && !p.resolves(ctx, address) {
 		// If this fails, a name server that is only slow may have a new address.
-		if conn, err := (&net.Dialer{Timeout: dialTimeout / 2}).DialContext(ctx, network, last.(string)); err == nil {
-			return conn, nil
+		if conn, err := (&net.Dialer{Timeout: tryGap / 2}).DialContext(ctx, network, last.(string)); err == nil {
+			return persist(conn), nil
 		}
 	}
 	conn, err := (&net.Dialer{Resolver: p.resolver}).DialContext(ctx, network, address)
-	if err == nil {
-		p.last.Store(address, conn.RemoteAddr().String())
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	p.last.Store(address, conn.RemoteAddr().String())
+	return persist(conn), nil
 }
 
 func (p *places) resolves(ctx context.Context, address string) bool {

@@ -34,7 +34,7 @@ func listening(t *testing.T) (address string) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	go b.Serve(l)
+	go b.serve(l) // so it sees silent connections at once, and in order
 	return l.Addr().String()
 }
 
@@ -135,7 +135,7 @@ func TestStrangersAreFewAndShortAndKeepNoFriendOut(t *testing.T) {
 func TestAStrangerWhoSendsTooMuchIsCutOff(t *testing.T) {
 	address := listening(t)
 	for count, size := range map[int]int{1: link.MaxPacket + 2, strangerPackets: 1} {
-		conn, err := calling(t, nil).connect(URL("ws://"+address), nil)
+		conn, err := calling(t, nil).connect(t.Context(), URL("ws://"+address), nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -152,7 +152,7 @@ func TestAStrangerWhoSendsTooMuchIsCutOff(t *testing.T) {
 
 func TestADialIsAnsweredAtOnceAndKeepsNoConnectionOpen(t *testing.T) {
 	t.Parallel()
-	conn, err := calling(t, nil).connect(URL("ws://"+listening(t)), []byte(dial))
+	conn, err := calling(t, nil).connect(t.Context(), URL("ws://"+listening(t)), []byte(dial))
 	if err != nil {
 		t.Fatal(err)
 	}

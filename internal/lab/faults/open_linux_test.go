@@ -24,10 +24,6 @@ var open = map[string][]string{
 	"A message that has arrived stays unsettled while no friend of its sender can write": {
 		"read_letter_fails_behind_a_read_only_friend",
 	},
-	"A link is slow to come back, or to move to a spare address": {
-		"short_fade_silences_a_radio_with_airtime_in_hand",
-		"failover_waits_for_the_session_to_die",
-	},
 	"A small router with a full inbox sends ever more slowly": {
 		"unread_photos_let_sent_texts_kill_a_small_router",
 	},

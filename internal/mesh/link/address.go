@@ -20,22 +20,33 @@ func (l *Link) SetSpares(now time.Duration, spares []Endpoint) {
 		l.spares = spares
 		l.addressesChanged(now)
 	}
-	l.followRadio()
+	l.followRadio(now)
 }
 
-// followRadio moves a link from a radio that is not listed to one that is. Such an endpoint is this end's own setting,
-// and to go on using an old one would keep the device at its old options.
-func (l *Link) followRadio() {
-	listed := append([]Endpoint{l.configured}, l.spares...)
-	i := slices.IndexFunc(listed, isRadio)
-	for _, used := range []*Endpoint{&l.address, &l.handshake.knocked} {
-		if i >= 0 && isRadio(*used) && !slices.Contains(listed, *used) {
-			if *used = listed[i]; l.session != nil {
-				l.session.pingOwed = true
-			}
-			l.wake()
-		}
+// followRadio takes a link off a radio that is no longer listed, to one that is, if any. Such an endpoint is this end's own
+// setting, and to go on using an old one would keep the device on the air, or at its old options.
+func (l *Link) followRadio(now time.Duration) {
+	listed, before := append([]Endpoint{l.configured}, l.spares...), l.radio
+	l.radio = nil
+	if i := slices.IndexFunc(listed, isRadio); i >= 0 {
+		l.radio = listed[i]
+	} else if before == nil { // the friend may have dialled on another's radio
+		return
 	}
+	unlisted := func(e Endpoint) bool { return isRadio(e) && !slices.Contains(listed, e) }
+	if unlisted(l.handshake.knocked) {
+		l.handshake.knocked = l.radio
+	}
+	if !unlisted(l.address) {
+		return
+	}
+	if l.radio == nil {
+		l.close(now)
+	}
+	if l.address = l.radio; l.session != nil {
+		l.session.pingOwed = true
+	}
+	l.wake()
 }
 
 // Address is where the friend was last heard, or else where it is dialled.

@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A radio may be allowed only a share of each hour, for all of its links together. The host keeps that account, and drops
 // what would overdraw it. Links ask first, since a drop looks like loss, and tries would then take all airtime as it came back.
@@ -9,7 +12,8 @@ import "time"
 //   - Pings and answers of a link that is up may use the last of it. So a link outlasts a wait.
 //   - Other tries within a session leave half of the reserve, and parcels wait for all of it, unless they go with an answer.
 //   - A handshake waits until the session could be paid for too.
-//   - Dials that go unanswered keep their pace only while the allowance is nearly whole.
+//   - Dials that go unanswered keep their pace only while the allowance is nearly whole. After that they share half
+//     of what comes back, or far less if a working link runs short.
 const (
 	// RadioQueue is the most airtime that a host lets wait in a radio. It can move a packet into the next hour.
 	RadioQueue = 20 * time.Second
@@ -108,10 +112,30 @@ func (l *Link) affordsSession(now time.Duration, to Endpoint, besides time.Durat
 
 func (t Transport) slowDialGap() time.Duration { return 2 * t.rationedGap() }
 
+// dialGap is the time between a link's unanswered dials, unless the allowance is nearly whole.
+func (s *Set) dialGap(to Endpoint, bytes int) time.Duration {
+	t, gap := to.Transport(), time.Duration(0)
+	for l := range s.All() {
+		switch working := l.state.InCircuit(); {
+		case working && l.address == to && s.scarce(to):
+			return t.slowDialGap()
+		case !working && slices.Contains(l.addresses(), to):
+			gap += 2 * t.earning(t.OnAir(bytes))
+		}
+	}
+	return min(gap, t.slowDialGap())
+}
+
+// scarce reports whether the allowance is nearly used up.
+func (s *Set) scarce(to Endpoint) bool {
+	t := to.Transport()
+	return s.airWait(to, t.reserve()+t.OnAir(t.MTU)+t.burst()/4) > 0
+}
+
 // affordsDial takes the time since a dial there was first due.
 func (l *Link) affordsDial(now time.Duration, to Endpoint, overdue time.Duration) bool {
 	t := to.Transport()
-	return (l.handshake.dials < eagerDials || l.set.owed(to) <= nearlyWhole || overdue >= t.slowDialGap()) && l.affordsSession(now, to, t.reserve())
+	return (l.handshake.dials < eagerDials || l.set.owed(to) <= nearlyWhole || overdue >= l.set.dialGap(to, dialSize(l.leads()))) && l.affordsSession(now, to, t.reserve())
 }
 
 // AirCost is how long the airtime for so many bytes takes to come back, or 0 with no limit, and whether it is nearly used up.
@@ -120,5 +144,5 @@ func (l *Link) AirCost(bytes int) (cost time.Duration, scarce bool) {
 		return 0, false
 	}
 	t := l.address.Transport()
-	return t.earning(t.OnAir(barePacket + bytes)), l.set.airWait(l.address, t.reserve()+t.OnAir(t.MTU)+t.burst()/4) > 0
+	return t.earning(t.OnAir(barePacket + bytes)), l.set.scarce(l.address)
 }

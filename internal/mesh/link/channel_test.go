@@ -30,3 +30,18 @@ func TestWhatIsOverheardOnAChannelBlamesNoFriend(t *testing.T) {
 		t.Errorf("the trouble is %q; another key: %v", l.Trouble(), l.OtherKey(time.Second))
 	}
 }
+
+func TestALinkLeavesARadioThatIsNoLongerListed(t *testing.T) {
+	for _, instead := range []Endpoint{nil, place{port: 9}} {
+		p := settledPair(1, 10*ms, 0)
+		l := p.ends[0].At(0)
+		l.Configure(p.now, modem(1200), 0)
+		l.SetSpares(p.now, nil)
+		l.address = modem(1200)
+		l.Configure(p.now, instead, 0)
+		if l.SetSpares(p.now, nil); l.Address() != instead {
+			t.Errorf("it is at %#v", l.Address())
+		}
+		p.run(time.Minute)
+	}
+}

@@ -94,7 +94,7 @@ func (l *Link) receiveSounding(now time.Duration, from Endpoint, index uint16, p
 	switch {
 	case number%2 == 0 && r.heard.add(number):
 		l.sendSounding(now, from, number+1)
-	case s.trial.sent[number-1] != nil:
+	case s.trial.sent[number-1].to != nil:
 		l.hearTrialEcho(now, number-1)
 	case number == r.awaited+1 && from == r.rival:
 		r.rival = nil
@@ -114,7 +114,7 @@ func (l *Link) hearEcho(now time.Duration, rival Endpoint) {
 		l.soundRival(now, rival)
 		return
 	}
-	l.session.trial = newTrial(rival, r.wins)
+	l.session.trial = newTrial(rival, way{score: float64(r.wins), echoAt: now, roundTrip: now - r.sentAt})
 	l.move(now, rival, 2*l.meter.timeout())
 }
 

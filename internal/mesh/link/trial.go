@@ -8,6 +8,7 @@ import (
 
 // A bad link that misses its answers sounds all of the friend's addresses, its own among them, and moves to one that
 // gives clearly more echoes. Only an echo shows that a way works in both directions, and a sounding draws the friend nowhere.
+// If the address in use is cut, one echo is enough.
 const (
 	tryGap = 250 * time.Millisecond
 	// An address's score is its echoes, each of which fades by this much with every later sounding.
@@ -21,17 +22,25 @@ const (
 // A trial lasts no longer than its session.
 type trial struct {
 	ways map[Endpoint]way
-	sent map[uint32]Endpoint // by number
+	sent map[uint32]sounding // by number
+	// The silence leads to no dial before this, since a new session would send whole tables over a spare that may be slow.
+	dialAt time.Duration
 }
 
-// newTrial takes the echoes that the address in use has just given.
-func newTrial(used Endpoint, echoes int) trial {
-	return trial{map[Endpoint]way{used: {score: float64(echoes)}}, map[uint32]Endpoint{}}
+type sounding struct {
+	to Endpoint
+	at time.Duration
+}
+
+// newTrial takes what is known of the address in use.
+func newTrial(used Endpoint, known way) trial {
+	return trial{ways: map[Endpoint]way{used: known}, sent: map[uint32]sounding{}}
 }
 
 type way struct {
-	score  float64
-	nextAt time.Duration
+	score             float64
+	nextAt            time.Duration
+	echoAt, roundTrip time.Duration // of its latest echo
 }
 
 // tryOtherAddresses leaves radios alone while the link is in the circuit on a wire.
@@ -45,15 +54,20 @@ func (l *Link) tryOtherAddresses(now time.Duration) {
 		return
 	}
 	if t.ways == nil {
-		*t = newTrial(l.address, 0)
+		*t = newTrial(l.address, way{})
 	}
 	maps.DeleteFunc(t.ways, func(a Endpoint, _ way) bool { return !slices.Contains(all, a) })
+	first := t.dialAt <= s.silentSince
 	for _, to := range all {
+		if first {
+			t.dialAt = max(t.dialAt, now+l.meter.timeout(), now+l.timing(to).frameTime())
+		}
 		if w := t.ways[to]; now >= w.nextAt {
 			s.race.sent += 2
-			t.ways[to] = way{w.score * echoFading, now + max(tryGap, l.likely(mtu), dialExchanges*l.timing(to).exchange())}
-			maps.DeleteFunc(t.sent, func(number uint32, _ Endpoint) bool { return s.race.sent-number >= 2*soundingsKept })
-			t.sent[s.race.sent] = to
+			w.score, w.nextAt = w.score*echoFading, now+max(tryGap, l.likely(mtu), dialExchanges*l.timing(to).exchange())
+			t.ways[to] = w
+			maps.DeleteFunc(t.sent, func(number uint32, _ sounding) bool { return s.race.sent-number >= 2*soundingsKept })
+			t.sent[s.race.sent] = sounding{to, now}
 			l.sendSounding(now, to, s.race.sent)
 		}
 	}
@@ -62,11 +76,18 @@ func (l *Link) tryOtherAddresses(now time.Duration) {
 // hearTrialEcho takes the echo of the sounding with that number.
 func (l *Link) hearTrialEcho(now time.Duration, number uint32) {
 	t := &l.session.trial
-	to := t.sent[number]
+	to, sentAt := t.sent[number].to, t.sent[number].at
 	delete(t.sent, number)
 	w := t.ways[to]
-	w.score++
-	if t.ways[to] = w; w.score > clearlyMore*t.ways[l.address].score+1 {
+	w.score, w.echoAt, w.roundTrip = w.score+1, now, now-sentAt
+	if t.ways[to] = w; w.score > clearlyMore*t.ways[l.address].score+1 || to != l.address && l.wayIsCut(now) {
 		l.move(now, to, max(sessionPatience, 2*l.meter.timeout()))
+		t.dialAt = l.session.race.leftUntil
 	}
+}
+
+// wayIsCut reports whether the address in use has given neither an answer nor an echo, in more time than it needs for one.
+func (l *Link) wayIsCut(now time.Duration) bool {
+	since, used := l.session.silentSince, l.session.trial.ways[l.address]
+	return l.silent(now) && used.echoAt <= since && now-since > 2*used.roundTrip
 }

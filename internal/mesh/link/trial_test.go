@@ -56,3 +56,29 @@ func TestALinkHasARadiosRateOnlyWhileItUsesTheRadio(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryCutMovesALinkToItsSpareAtOnce(t *testing.T) {
+	for seed := range uint64(16) {
+		p, delay, loss := newPair(seed), 80*ms, 0.0
+		if p.delay = 20 * ms; seed%4 == 3 {
+			p.delay = 400 * ms
+		}
+		for i, e := range p.ends {
+			var spare Endpoint = place{uint16(2 - i), true}
+			if e.handler = (secondWay{e, &delay, &loss}); seed%2 == 1 {
+				e.handler, spare = radioWay{e}, quickRadio{place{port: uint16(2 - i)}}
+			}
+			e.At(0).SetSpares(0, []Endpoint{spare})
+		}
+		for cut := range 3 {
+			p.loss = 0
+			p.run(5 * time.Minute)
+			l := p.ends[0].At(0)
+			address, session := l.address, l.session
+			p.loss = 1
+			if p.trickle(time.Second + 25*p.delay); l.address == address || l.session != session || !l.state.InCircuit() {
+				t.Errorf("seed %d, cut %d: the link is at %#v, in state %d", seed, cut, l.address, l.state)
+			}
+		}
+	}
+}

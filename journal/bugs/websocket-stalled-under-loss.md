@@ -1,0 +1,9 @@
+# WebSocket stalled under heavy loss
+
+- **Found by** a tester (a model): `websocket_stalls_under_loss`. KA85 says that it had never been tried.
+- **Showed as** 8 and 54 of 80 texts over 30 s late at 40% loss, on real TCP.
+- **Cause:** TCP doubles its wait with each loss in a row. Once over half of the round trips fail, the mean wait has no bound.
+- **Fix:** on Linux both ends bound that wait at four round trips, and at least a second (websocket/persist.go). The bound follows the kernel's measured round trip, since a fixed one would fill a slow wire with resends.
+- **Measured** on real processes: none of 80 was late in two runs at 40% (worst 18 and 20 s), or in one at 48% (worst 28 s).
+- **Test:** `TestBothEndsKeepTheirResendsFromBackingOff`.
+- **Not covered:** the bound needs Linux 6.15. Older kernels get only `TCP_THIN_LINEAR_TIMEOUTS`. Other systems, and a proxy's own connections, back off as before.
