@@ -219,10 +219,21 @@ func TestASenderThatKeepsNoReceiptHoldsUpNoOther(t *testing.T) {
 }
 
 func TestALetterThatLeftExpiresBehindAnUnwritableFriend(t *testing.T) {
+	t.Parallel()
+	expiresBehindAnUnwritableFriend(t, false)
+}
+
+func TestALetterThatLeftInAnEarlierBootExpiresBehindAnUnwritableFriend(t *testing.T) {
 	knownissue.Expect(t, "A failed message can stay unconfirmed while none of its destination's friends can write")
+	expiresBehindAnUnwritableFriend(t, true)
+}
+
+func expiresBehindAnUnwritableFriend(t *testing.T, restarts bool) {
 	w := stranded(t)
 	ids := w.leaves("m1")
-	w.Kill("clinic")
+	if w.Kill("clinic"); restarts {
+		w.lose("home")
+	}
 	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, ids[0], func(mail.Outcome, error) {}) })
 	w.Run(resumption)
 	w.Start("clinic")
@@ -376,15 +387,14 @@ func TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten(t *testing.T) {
 			first.gets("m1")
 			w.SetDiskFailing("c1", true)
 			w.lose("clinic", w.Wipe)
-			w.Run(resumption)
-			r.had, _ = r.page(&r.cursor)
+			r.gets("m1")
 			w.loseWithItsTerm()
 			w.Run(resumption)
 			w.Disk("c1").SetFree(1 << 30)
 			w.write(0, "m2")
 			first.gets("m1", "m2")
 			r.gets("m1", "m2")
-			w.become(resumption, map[string]string{"with no doubt": "delivered", "in doubt": "unknown"}[name], ids...)
+			w.become(resumption, "unknown", ids...)
 		})
 	}
 }

@@ -27,7 +27,7 @@ That is looser than before. `TestOnlyATermThatNoFriendKnewOfCastsDoubtOnALaterLe
 
 **How often.** 1,500 seeds of `--aim limits` from 985000000, under the old judge, had no such case among 53,333 `unknown`s, and no other wrong answer.
 
-## Another `unknown`, not traced
+## Another `unknown`
 
 A further 20,000 seeds at c2e35c0 had one, in 1995002896. It also fails at d574af7. The destination began a new era at 11.2 s, and the letter was offered at 18.8 s, while no path joined them.
-The sender was rolled back at 21.8 s. One of its two friends had stayed on, so by the manual it could have proved that the letter was younger than the era. Why it did not was not traced. The judge is unchanged, and the seed is a known issue.
+The sender was rolled back at 21.8 s. One of its two friends had stayed on, so by the manual it could have proved that the letter was younger than the era. That had [another cause](ka7-a-catch-up-makes-an-era-look-young.md).

@@ -7,3 +7,8 @@
 - **Fix.** An answer stays true for its session: one that a catch-up began keeps the write that it offered. The other ways in which a shelf loses a batch unasked already end the session.
 - **Options.** Ending the session would do too, but throws away what may be the last copy. A timer at the owner would also cover friends on 891f273, but must tell a slow link from a lost batch. Behind such a friend, a restart of either node asks again.
 - **Test.** `TestABatchThatAnAnswerOfferedCanBeFetchedAfterTheDiskIsMended`.
+
+## Behind a friend on 891f273 (KJ15)
+
+Such a friend is now asked again if it still replies, and has sent nothing of a fetch for two minutes. Replies share the batches' queue, so a slow link does not look like that.
+`TestAnOldFriendThatAnswersButSendsNoBatchIsAskedAgain` shows it with scripted frames. It was not tried with that release's program.

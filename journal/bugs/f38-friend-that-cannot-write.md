@@ -23,7 +23,7 @@ This costs no further round trip, but for the letters that were on their way as 
 The model found a fourth: a copy that lay past such a hole became safe with no receipt, and was taken twice after a loss (`without/witness-past-hole`).
 
 **Two promises.** A letter has left and is cancelled, and its refusal is on one disk. In one history that disk lasts. In the other it is lost, the friend is rebooted, and a late copy of the letter is taken.
-`expired` is false in the second, so it comes late in the first: `TestALetterThatLeftExpiresBehindAnUnwritableFriend` is expected to fail. A letter that never left does expire.
+`expired` is false in the second, so it comes late in the first: a letter that never left does expire, and [so do most others now](ka26-a-refusal-that-no-friend-can-store.md).
 
 **Still open.** Each has a test that is expected to fail.
 

@@ -26,3 +26,14 @@ The other options were only reasoned.
   Seed 940000182 alone adds 66, as its [catch-up now ends](catch-up-waits-for-a-forgotten-write.md).
 - **Not covered.** If the receipt came later and the whole disk is lost, the note is lost too. A friend that had the entry past a hole before it failed then gives no doubt, and the letter is taken again or is `unknown`. No run has shown that.
 - **Test.** `TestDamageToAnotherRecordTakesNoListedEntryThatIsPastItsDeadline`. The model has `without/witness-is-noted`, and for the wait `without/again-when-stored` and `without/wait-to-take-again`.
+
+## The wait stopped that sender's mail (F73)
+
+- **Found by** a tester: `lost_entry_stops_its_senders_mail_behind_a_read_only_friend`. Urgent mail waited too.
+- **Fix.** The sender notes what friends cannot. The destination gives it a renewed receipt, which is good in this term only, and takes the letter again once that is shown. After a further loss the letter is `unknown`.
+- **Once only.** If the sender took a second renewal, a request that was held up would get one after that loss, and the letter would be read twice (`without/renew-once`).
+- **The sender's note can be lost too.** So an orphan is never taken again under an old receipt. The same hole was there for the note of a new era.
+- **Not chosen** (reasoned). A new era for each catch-up behind friends that cannot write. It is less code, but makes carried mail and mail under way `unknown`.
+- **Cost.** A round trip and a note. A sender on 9ca07a8 ignores the renewal, and waits as before.
+- **Tests.** `TestALostEntryIsTakenAgainBehindAnUnwritableFriend`, `TestAnEntryThatIsLostTwiceBehindAnUnwritableFriendIsNotReadTwice`.
+- **A test that pinned the wait.** `TestALetterIsNotTakenAgainInTwoTermsOfWhichOneIsForgotten` wanted `delivered` after two losses, as the letter had waited between them. It now demands the letter within 30 s of the first loss, and so `unknown` after the second. Each reader must still get it once.

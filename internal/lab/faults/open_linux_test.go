@@ -3,11 +3,8 @@ package faults
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
 	"Mail can be unknown though the nodes know enough": {
-		"old_ticket_makes_a_letter_unknown:cancel",
-		"backlog_of_an_outage_makes_incoming_mail_unknown",
 		"blackout_makes_an_old_loss_look_new",
 		"upgrade_old_friend_makes_waiting_mail_unknown",
-		"kl10_letter_that_its_sender_still_has_is_given_up",
 		"ka8_cancelled_letter_ends_unknown",
 	},
 	"Mail for a full person fails at once": {
@@ -15,7 +12,6 @@ var open = map[string][]string{
 		"full_inboxes_hold_up_a_neighbours_urgent_letter",
 	},
 	"A friend's bad disk stops or slows mail": {
-		"lost_entry_stops_its_senders_mail_behind_a_read_only_friend",
 		"new_data_disk_keeps_the_service_from_starting",
 	},
 	"A courier fetches all that it carries before it opens after a lost disk": {

@@ -12,7 +12,7 @@ func TestAQuickSlice(t *testing.T) {
 		`refusal-everywhere|cursor-is-sign|list-twin-once|keep-last|keep-ack|answer-is-younger|refusal-names-era|token-for-mark|miss-safe-mark|receipt-when-copied|` +
 		`show-refusal|drop-when-replaced|replaced-counts-again|wait-in-doubt|keep-unseen|position-names-term|` +
 		`take-only-with-blank|old-blank-is-unknown|cursor-passes-alias|restore-in-doubt|cancel-when-safe|mark-covers-floor|keep-termless|sound-needs-no-doubt`
-	const ofReceipts = `witness-is-noted|receipt-outweighs-refusal|refusal-names-term|again-when-stored|wait-to-take-again`
+	const ofReceipts = `witness-is-noted|receipt-outweighs-refusal|refusal-names-term|again-when-stored|wait-to-take-again|renew-once`
 	for _, c := range []struct {
 		name, pattern string
 		restore       bool
@@ -32,8 +32,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"what a friend brings back is enough", `without/keep-given-up`, true, 1},
 		{"what outlives a trim or a term needs its rules", `without/(list-all-replaced|strike-old-entries)`, false, 2},
 		{"and those are enough", `without/(list-all-replaced|strike-old-entries)`, true, 2},
-		{"receipts need their rules", `without/(` + ofReceipts + `)`, false, 5},
-		{"and no others", `without/(` + ofReceipts + `)`, true, 5},
+		{"receipts need their rules", `without/(` + ofReceipts + `)`, false, 6},
+		{"and no others", `without/(` + ofReceipts + `)`, true, 6},
 		{"shortcuts need their rules", `without/(draft-is-no-letter|rider-is-secret|unasked-only-in-first-term)|limit/unasked`, false, 4},
 		{"and hold with them", `without/(draft-is-no-letter|rider-is-secret|unasked-only-in-first-term)|ok/unasked`, true, 4},
 		{"an entry cannot be passed with the cursors that there are", `without/cursor-keeps-holes|ok/moved-entry-no-loss`, false, 2},

@@ -29,6 +29,10 @@ func (m *model) keepReceipts(l uint8) {
 		n.blank, n.bare = to.term+1, true
 		m.finish("writes a blank receipt only now for letter", src, -1, l, false)
 	}
+	if m.termInMemory(to) && m.justBefore(to, x.receipt) && x.renewed != to.term+1 && (x.renewed == 0 || m.without(renewOnce)) {
+		m.begin().letters[l].renewed = to.term + 1
+		m.finish("keeps the renewed receipt of letter", src, -1, l, false)
+	}
 	uncopied := m.safe(dst, to) &^ m.copied(dst, to)
 	for b := range to.nBatches {
 		if y := &to.batches[b]; m.receipts && x.receipt == 0 && uncopied.has(b) && y.op == opTake && y.letter == l {
@@ -73,7 +77,8 @@ func (m *model) marked(e *end) set {
 func (m *model) takeAgain(l, last uint8) {
 	s := m.from
 	e, receipt := &s.ends[dst], s.letters[l].receipt
-	if !m.justBefore(e, receipt) || m.termInMemory(e) && !m.without(againWhenStored) {
+	renewed := s.letters[l].renewed
+	if !m.justBefore(e, receipt) || renewed != e.term+1 && (renewed != 0 || m.termInMemory(e) && !m.without(againWhenStored)) {
 		return
 	}
 	inTurn := last == none || !m.atMost(s, l, last)
@@ -126,6 +131,9 @@ func (m *model) termInMemory(e *end) bool {
 // the letter up at any time, as it does on a cancel.
 func (m *model) awaitsBody(s *state, l uint8) bool {
 	e := &s.ends[dst]
+	if renewed := s.letters[l].renewed; renewed != 0 && renewed != e.term+1 {
+		return false
+	}
 	return m.memoryTerms && m.patient && m.justBefore(e, s.letters[l].receipt) && !(m.termInMemory(e) && m.without(waitToTakeAgain))
 }
 

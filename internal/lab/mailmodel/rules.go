@@ -116,6 +116,7 @@ const (
 	refusalNamesTerm
 	againWhenStored
 	waitToTakeAgain
+	renewOnce
 	carriedStaysUnsafe
 	cursorKeepsHoles
 )

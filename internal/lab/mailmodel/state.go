@@ -184,6 +184,7 @@ type letter struct {
 	bare    bool  // a copy left before that
 	orphan  bool  // the sender has lost it, and says so
 	receipt uint8 // the destination's batch, plus 1
+	renewed uint8 // the destination's term that has renewed it, plus 1
 	lateNo  bool  // a late cancel was answered with a refusal from a later term
 
 	shownCancelled bool // the judge's

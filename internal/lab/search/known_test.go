@@ -36,7 +36,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		seed  uint64
 		aim   Aim
 	}{
-		{"After losses at both ends, mail that never left can be unknown", 1995002896, AtAll},
 		{"Unread mail is not called delivered while no friend has room for it", 95001531, AtMail},
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
 		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},

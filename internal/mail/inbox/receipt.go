@@ -16,11 +16,14 @@ import (
 // A receipt for an entry has the entry's key. If the disk is lost, the letter is taken again with that as its alias, so
 // no cursor gets it twice. A blank receipt says only that the letter may be taken with no friend knowing. It stands in
 // for the friend's mark: if the disk is lost before friends have all, the letter is unknown.
+//
+// Friends that cannot write would forget the term in which a letter was taken again. So its sender must first store a renewed
+// receipt in place of the entry's. In any other term, that makes the letter unknown.
 
 // A receipt is a genuine one, or none.
 type receipt struct {
 	mark.Mark
-	blank bool
+	blank, renewed bool
 }
 
 func (in *Inbox) blankReceipt(m mark.Mark) mark.Ticket {
@@ -35,16 +38,25 @@ func (in *Inbox) receiptFor(v *verdict) mark.Ticket {
 	return in.log.Ticket(maillog.MarkOf(v.Key))
 }
 
+func (in *Inbox) renewedReceipt(entry mark.Mark) mark.Ticket {
+	entry.Place += letter.RenewedPlace
+	return mark.Ticket{Mark: entry, MAC: uint32(in.log.MAC('R', in.log.Term().Append(entry.Append(nil, none))))}
+}
+
 func (in *Inbox) readReceipt(t mark.Ticket) receipt {
 	switch {
 	case t.None():
+	case letter.Renewed(t):
+		entry := t.Mark
+		entry.Place -= letter.RenewedPlace
+		return receipt{Mark: entry, blank: t != in.renewedReceipt(entry), renewed: true}
 	case t == in.log.Ticket(t.Mark):
-		return receipt{t.Mark, false}
+		return receipt{Mark: t.Mark}
 	case t != in.blankReceipt(t.Mark):
 	case in.log.Past.Blind() <= t.Term && in.log.Past.HasAllUpTo(t.Mark) && !in.log.Past.Unseen(t.Mark):
-		return receipt{in.log.LastDurable(), true} // friends had all before the disk was lost, so it is as good as a new one
+		return receipt{Mark: in.log.LastDurable(), blank: true} // friends had all before the disk was lost, so it is as good as a new one
 	default:
-		return receipt{t.Mark, true}
+		return receipt{Mark: t.Mark, blank: true}
 	}
 	return receipt{}
 }
@@ -56,7 +68,7 @@ func (in *Inbox) proofForThisTerm(proof uint32) uint32 {
 }
 
 // old reports whether a catch-up has come since a receipt was given.
-func (in *Inbox) old(r receipt) bool { return !r.None() && r.Term < in.log.Term() }
+func (in *Inbox) old(r receipt) bool { return r.renewed || !r.None() && r.Term < in.log.Term() }
 
 // mayHaveTaken reports whether an orphan may have been taken with only its lost receipt to show for it. It must then be
 // older than a blind catch-up in this era, and no earlier letter of its sender can have come since.
@@ -70,7 +82,7 @@ func (in *Inbox) mayHaveTaken(now time.Duration, s *source, orphan letter.Orphan
 
 // lostReceipt stands for the one that such an orphan may have had.
 func (in *Inbox) lostReceipt() receipt {
-	return receipt{mark.Mark{Term: in.log.Past.Blind() - 1, Boot: 1}, true}
+	return receipt{Mark: mark.Mark{Term: in.log.Past.Blind() - 1, Boot: 1}, blank: true}
 }
 
 // judgeLost is for a letter with an old receipt and no verdict. It answers as judge does.
@@ -85,8 +97,10 @@ func (in *Inbox) judgeLost(s *source, q question) (report letter.Report, undecid
 		report.Verdict = letter.Unknown
 	case q.era != in.log.Era():
 		report.Verdict, report.Asked, report.Receipt = letter.OtherEra, q.era, in.log.Ticket(r.Mark)
-	default: // friends that cannot write have the term only in memory, and the sender notes only a new era
-		undecided = in.log.Era() > r.Term || !in.log.Copier.Stranded()
+	case !r.renewed && in.log.Era() <= r.Term && in.log.Copier.Stranded(): // the sender has noted no new era
+		report.Verdict, report.Asked, report.Receipt = letter.OtherEra, q.era, in.renewedReceipt(r.Mark)
+	default:
+		undecided = true
 	}
 	return report, undecided
 }

@@ -66,6 +66,11 @@ func (o *Outbox) cameAfter(now time.Duration, m *message, a *letter.Answer) bool
 	return !m.decided() && m.receipt.None() && o.Origins[m.tag] == nil && m.era.Generation() == a.Era.Generation() && o.mostAge(now, m) < a.EraAge
 }
 
+// leftInPart reports whether a letter's last piece has never left, so that nobody can have taken it.
+func (o *Outbox) leftInPart(m *message) bool {
+	return m.counting && m.sentOnce < letter.Count(m.size) && !m.decided() && m.receipt.None() && o.carrier.Stage(m) == Plain
+}
+
 // mostAge is [wire.Never] for a letter that clocks say nothing about. One of an alert is as old as the first with its key.
 func (o *Outbox) mostAge(now time.Duration, m *message) time.Duration {
 	carried := o.carrier.Stage(m) == Carried // so it left without asking

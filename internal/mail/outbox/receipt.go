@@ -120,3 +120,21 @@ func (o *Outbox) sendAgain(now time.Duration, m *message, report letter.Report, 
 	q.resend(m)
 	return true
 }
+
+// renewReceipt is like sendAgain, within an era. The letter leaves once that is stored. It is done only once, as the
+// destination may lose the second entry too, and then answer a request that was held up.
+func (o *Outbox) renewReceipt(now time.Duration, m *message, renewed mark.Ticket) {
+	q, wanted := m.to.queue, m.receipt.Mark
+	if wanted.Place += letter.RenewedPlace; renewed.Mark != wanted || m.chain != &q.open {
+		return
+	}
+	o.setReceipt(m, renewed)
+	m.ready, m.readyAhead = o.log.Append(now, m.eraNote()).Mark, maillog.Home{}
+	q.resend(m)
+}
+
+// receiptIsCleared reports whether a refusal says that no entry was lost under the letter's receipt.
+func (m *message) receiptIsCleared(report letter.Report) bool {
+	upTo := report.Receipt
+	return upTo.Term == m.receipt.Term && upTo.Boot == m.receipt.Boot && m.receipt.Place <= upTo.Place
+}

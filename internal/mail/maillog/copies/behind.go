@@ -89,6 +89,9 @@ func (g *Guard) reopen(now time.Duration, found *local.Scan) {
 	} else {
 		g.host.Say("caught up, with nothing lost of what the friends that it asked were given")
 	}
+	if g.era != g.state.Term.Era {
+		g.era, g.eraAt = g.state.Term.Era, now-g.disk.Age(now)
+	}
 	g.knewOfIt = g.sign.AtBoot
 	g.phase, g.openings, g.catchUp, g.sign, g.origin = open, g.openings+1, nil, sign{}, disk.Origin{}
 	g.friends.heard, g.caughtUp, g.roster.everyone = true, true, false

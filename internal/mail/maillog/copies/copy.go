@@ -306,7 +306,7 @@ func (c *Copier) plan(now time.Duration) []*request {
 		c.old[n] = c.handOut(now, ready, c.old[n], 0, waiting[n], n+1, true)
 	}
 	pass := c.unplaced(ready)
-	if c.holdsOff = !pass.None() && r.Needed <= r.Places[batch.Safe]; c.holdsOff {
+	if c.holdsOff = !pass.None() && r.Needed <= r.Places[batch.Safe] && !c.wouldBeInDoubt(); c.holdsOff {
 		pass = mark.Mark{}
 		c.confirmAlone()
 	}

@@ -185,6 +185,9 @@ func (fs *Friends) Receive(now time.Duration, from identity.Name, frame *keeper.
 		if roomier {
 			fs.listener.copying().rescan()
 		}
+		if f.forgotAFetch(now) {
+			fs.renew(now, f)
+		}
 		return fs.readMessages(now, f)
 	}
 	return true

@@ -68,6 +68,9 @@ type Guard struct {
 
 	noWitnesses []identity.Name // friends given up at a first start; see witness.go
 
+	era   mark.Term     // in which it last opened, or was to
+	eraAt time.Duration // this boot has been open in no other since then
+
 	sign     sign
 	catchUp  *catchUp // while behind, once the disk has been read
 	caughtUp bool     // in this boot
@@ -81,6 +84,7 @@ type Guard struct {
 // Start takes the friends in the settings, and what the disk has. It does not call the office.
 func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.Scan) {
 	g.makeLog(found)
+	g.era, g.eraAt = g.state.Term.Era, now
 	g.unproven = g.origin.Unproven && len(g.row.Batches) > 0 && !g.state.Importing
 	g.friends.SetFriends(now, friends)
 	g.friends.recall(g.origin.Holders)
@@ -117,6 +121,9 @@ func (g *Guard) Open() bool { return g.phase == open && g.holdCause == "" }
 
 // Starting reports whether the log has yet to open, with no sign so far that it is behind.
 func (g *Guard) Starting() bool { return g.phase == starting }
+
+// InEraFor is how long this boot has been open in no other era. A catch-up within the era does not begin that again.
+func (g *Guard) InEraFor(now time.Duration) time.Duration { return now - g.eraAt }
 
 // Openings counts the times that the log has opened in this boot. After each, its records must be replayed.
 func (g *Guard) Openings() int { return g.openings }

@@ -3,6 +3,9 @@ package copies
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/keeper"
 )
 
 func TestAStartWaitsItsWholeTimeForALinkedFriend(t *testing.T) {
@@ -25,5 +28,18 @@ func TestARetryComesSoonerOnceALinkIsKnownToBeFaster(t *testing.T) {
 	fs.LinkChanged(time.Second, "a", true, ms, 1000, true)
 	if f.retryAt > 2*lastRetry {
 		t.Errorf("it tries again at %s", f.retryAt)
+	}
+}
+
+func TestAnOldFriendThatAnswersButSendsNoBatchIsAskedAgain(t *testing.T) {
+	fs := &Friends{listener: &Guard{copier: &Copier{}}, stance: &stance{phase: behind}, random: identity.Dice(identity.Seed{})}
+	f := fs.roster.add(0, "a")
+	f.restart(0, 1)
+	f.greeted, f.answered = true, true
+	f.book(0, &request{Message: keeper.Message{Verb: keeper.Fetch}})
+	for _, at := range []time.Duration{forgottenAfter / 2, forgottenAfter} {
+		if fs.Receive(at, "a", &keeper.Frame{Kind: keeper.Reply}); f.answered != (at < forgottenAfter) {
+			t.Errorf("after %s, its answer stands: %v", at, f.answered)
+		}
 	}
 }

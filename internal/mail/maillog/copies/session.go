@@ -19,6 +19,8 @@ const (
 	lastRetry  = 4 * time.Second
 	// A friend that is full is asked this often, since another program may free its disk.
 	askRoomGap = 4 * time.Second
+	// A friend that answers, and has sent nothing of a fetch for this long, lacks that batch. 891f273 can forget one that it offered.
+	forgottenAfter = 2 * time.Minute
 )
 
 // A session is one question to a friend, and all that follows under the token of its answer.
@@ -190,6 +192,11 @@ func (f *friend) receive(now time.Duration, frame *keeper.Frame) (done []*reques
 		f.needed = math.MaxInt64
 	}
 	return done, roomier
+}
+
+// forgotAFetch is for a friend that has just replied. One that knows patches is new enough to forget none.
+func (s *session) forgotAFetch(now time.Duration) bool {
+	return len(s.fetching) > 0 && !s.fills && s.stream.Unacked() == 0 && now >= s.movedAt+forgottenAfter
 }
 
 // retryDue reports whether the friend has been silent for so long that retry must be called.

@@ -116,5 +116,11 @@ func (c *Copier) FullFriends() (names []identity.Name) {
 	return names
 }
 
+// wouldBeInDoubt reports whether a mark already stands in for some batch. Holding off would then spare no doubt, and only
+// keep senders from their receipts.
+func (c *Copier) wouldBeInDoubt() bool {
+	return slices.ContainsFunc(c.row.Batches[:c.row.Search(c.row.Marked.Next())], func(b *batch.Batch) bool { return b.Holders|b.Sent == 0 })
+}
+
 // HoldsOff reports whether records that fit at no friend are waiting for somebody to need them.
 func (c *Copier) HoldsOff() bool { return c.holdsOff }
