@@ -68,10 +68,10 @@ func (b *Book) report() {
 	if now.unread = b.unreadBytes; b.kept {
 		now.notes, now.noteBytes = b.noted.notes, b.noted.noteBytes
 	}
-	hold, covered := b.hold(), b.covered()
+	hold := b.hold()
 	b.shelf.mu.Lock()
 	defer b.shelf.mu.Unlock()
-	b.slot.hold, b.slot.covered = hold, covered
+	b.slot.hold, b.slot.covered = hold, b.covered()
 	b.shelf.account(b.slot, now)
 }
 

@@ -164,7 +164,10 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 	if err != nil {
 		return nil, nil, err
 	}
+	b.readInInbox.Store(true)
+	b.acknowledged.Store(false)
 	b.findFreed(noted)
+	b.readInInbox.Store(slices.ContainsFunc(b.got, b.mayBeFreed))
 	newest, got := b.newest()
 	lines, spare := b.unnoted(newest, noted)
 	patient := len(lines) == 0

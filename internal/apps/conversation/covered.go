@@ -18,6 +18,16 @@ func (s *Shelf) Covered() bool {
 	return true
 }
 
+// Acknowledged says that some of a tray's mail may have left the inbox. What a page has shown then needs a note. It never waits.
+func (s *Shelf) Acknowledged(tray mail.Tray) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slot := s.slots[tray]; slot != nil && slot.book != nil && slot.book.readInInbox.Load() && !slot.book.acknowledged.Swap(true) {
+		slot.covered = false
+		slot.book.grew()
+	}
+}
+
 // noteRefusal takes the answer to a change of notes. It does not wait for those that may never be taken.
 func (b *Book) noteRefusal(err error) {
 	b.mu.Lock()
@@ -28,5 +38,5 @@ func (b *Book) noteRefusal(err error) {
 }
 
 func (b *Book) covered() bool {
-	return b.abandoned || b.late.read && len(b.late.notes) == 0 && (!b.kept || b.allNoted || b.unreadable != nil)
+	return b.abandoned || b.late.read && len(b.late.notes) == 0 && (!b.kept || b.allNoted && !b.acknowledged.Load() || b.unreadable != nil)
 }

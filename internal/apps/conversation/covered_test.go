@@ -11,7 +11,12 @@ func TestWhatWaitsForRoomIsNotCovered(t *testing.T) {
 	for name, do := range map[string]func(*Book) error{
 		"an erasure":     (*Book).Erase,
 		"a sent message": func(b *Book) error { return say(b, "hello") },
-		"emptied mail":   func(b *Book) error { _, err := b.readCursor(); return err },
+		"mail that a program took": func(b *Book) error {
+			b.mailbox.(refusing).inbox = nil
+			b.shelf.Acknowledged(mail.OwnTray)
+			return nil
+		},
+		"emptied mail": func(b *Book) error { _, err := b.readCursor(); return err },
 	} {
 		b, f := newBook(t)
 		check(t, b.Begin())

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -43,4 +46,19 @@ func TestAPersonsReadMailMakesRoomWhileHerPageIsClosed(t *testing.T) {
 		page, _ := ana.Inbox(ctx, "", 0)
 		return len(page.Messages) == photos && page.Messages[0].ID == unread[0]
 	})
+}
+
+func TestAnOldDiskKeepsNoRemovedPersonsConversations(t *testing.T) {
+	t.Parallel()
+	shelter := line(t, 2)[0]
+	check(t, shelter.withToken(shelter.do("person", "add", "ana")).KeepConversations(t.Context(), true))
+	data, old := filepath.Join(shelter.dir, folder.DataDir), filepath.Join(t.TempDir(), "old")
+	books := func(dir string) int { found, _ := filepath.Glob(filepath.Join(dir, "people", "*")); return len(found) }
+	if shelter.reopen(func() { check(t, os.CopyFS(old, os.DirFS(data))) }); books(old) != 1 {
+		t.Fatal("the old disk has no book")
+	}
+	shelter.do("person", "remove", "ana")
+	eventually(t, "the copies", func() bool { return shelter.status().Mail.Covered })
+	shelter.reopen(func() { check(t, errors.Join(os.RemoveAll(data), os.Rename(old, data))) })
+	eventually(t, "her book to go", func() bool { return books(data) == 0 })
 }
