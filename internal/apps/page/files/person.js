@@ -19,7 +19,7 @@ export async function refreshPerson() {
   update(part("facts"), ...facts.flatMap(([term, fact]) => [make("dt", {}, term), make("dd", {}, fact)]));
   nodeFreesLater &&= book.kept;
   if (!book.kept) await call("PUT", "conversations");
-  nodeFreesLater ||= await call("POST", "inbox/ack-read?later=true").then(Boolean, () => false);
+  if (!nodeFreesLater) nodeFreesLater = await call("POST", "inbox/ack-read?later=true").then(Boolean, () => false);
   // Until then, what she has read keeps its copies at the node's friends.
   if (person.inbox_used > 0.5) await call("POST", "inbox/ack-read");
   await refreshOutbox(person.pending + person.unconfirmed);
