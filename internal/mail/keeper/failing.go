@@ -15,7 +15,8 @@ import (
 const (
 	// A write that takes this long counts as failed until it ends. That is before the owner calls the keeper silent.
 	hungAfter = 15 * time.Second
-	// While one does, others take less. Or a letter would wait that long for each of its ends.
+	// While one does, others take less. Or a letter would wait that long for each of its ends. Those shorten no further
+	// write's time, or the writes of a disk that is only slow would keep each other hung.
 	hungTooAfter = time.Second
 	// A shelf whose write has failed tries its label again this often.
 	retryGap = 5 * time.Second
@@ -60,7 +61,7 @@ func (s *shelf) relabel(l label) {
 // mend sees to a write that hangs, and to a label that is not on the disk. It returns when it is next needed.
 func (k *Keeper) mend(now time.Duration, s *shelf) (next time.Duration) {
 	hungAt := s.triedAt + hungAfter
-	if slices.ContainsFunc(k.shelves, func(other *shelf) bool { return other.hung }) {
+	if slices.ContainsFunc(k.shelves, func(other *shelf) bool { return other.hung && now >= other.triedAt+hungAfter }) {
 		hungAt = s.triedAt + hungTooAfter
 	}
 	switch {

@@ -40,6 +40,27 @@ func (c *Copier) Backlog(now time.Duration) (bytes int, wait time.Duration) {
 	return bytes, wait
 }
 
+// AwaitsDisks reports whether most of the backlog waits for a slow disk, and its links are not known to need that long.
+// Further records would then share the next sync. Only a little counts at the node's own disk, as it has yet to try the links.
+func (c *Copier) AwaitsDisks(now, long time.Duration) bool {
+	backlog, _ := c.Backlog(now)
+	if kbitPerS := c.friends.copyKbitPerS(); kbitPerS > 0 && airtime(backlog, kbitPerS) >= long {
+		return false
+	}
+	if c.row.Places[batch.Safe] >= c.row.Places[batch.Durable] {
+		return backlog < 2*leastWindow
+	}
+	crossed := 0
+	for _, f := range c.roster.friends {
+		for _, r := range f.requests {
+			if b := r.batch; b != nil && f.up && !f.crossing(r) && !r.late && b.Holders == 0 && !c.row.Reached(batch.Confirmed, b.Key) {
+				crossed += b.Size
+			}
+		}
+	}
+	return 2*crossed > backlog
+}
+
 // leastRoundTrip is that of the nearest friend whose link is up, or 0.
 func (r *roster) leastRoundTrip() (least time.Duration) {
 	for _, f := range r.friends {
