@@ -17,4 +17,4 @@ Both ways were only reasoned through.
 - A [bar](../bars.md) at the name reaches to the number of the alert's end. If the sender then catches up from the absent friend alone, the alert goes on with higher numbers, and arrives after `expired`.
 - A cancelled letter holds for the key, and spoils a corrected list. `TestACancelSpoilsNoLaterListWhileAFriendIsOff` forbids that.
 
-KA33 is the same choice for a name on 891f273, which knows no bars. `unconfirmed` is true in both cases.
+KA33 is the same choice for a name on 891f273, which knows no bars. `unconfirmed` is true in both cases. `TestANameOnAnEarlierReleaseIsSettledAfterACatchUp` is expected to fail.

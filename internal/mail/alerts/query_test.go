@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
@@ -82,5 +83,15 @@ func TestOnlyABarThatEveryFriendHasExpiresAName(t *testing.T) {
 		s.Wait(5 * time.Second)
 		s.sent("query 1 after 0")
 		s.farIs(mail.Unconfirmed, false)
+	}
+}
+
+// 891f273 knows no bars, and would refuse only a letter.
+func TestANameOnAnEarlierReleaseIsSettledAfterACatchUp(t *testing.T) {
+	knownissue.Expect(t, "An alert's end waits for its sender's friends")
+	s := queried(t)
+	s.say(letter.Missing, 1)
+	if s.Wait(30 * time.Second); s.letterToFar("storm") == nil {
+		s.farIs(mail.Expired, false)
 	}
 }

@@ -163,3 +163,22 @@ test("a long roll call keeps its tally when another follows", async () => {
   await alert(page, "home", "Is the home safe?", "Safe, Need help");
   await see(page, "#sent-alerts li", /Is the town safe.*Need help: 0.*Away: 0/);
 });
+
+test("a wide comma parts choices, a double click asks again once, and Stop ends that too", async () => {
+  const page = await fresh();
+  await goTo(page, "Alerts");
+  await alert(page, "home", "Have you water?", "Yes，No");
+  await see(page, "#sent-alerts li", /Have you water.*Delivered to 1 of 1.*No: 0.*Yes: 0/);
+  await kill("home");
+  const card = page.locator("#sent-alerts li", { hasText: "Have you water?" });
+  page.on("dialog", (dialog) => dialog.accept());
+  await card.getByRole("button", { name: "Ask the rest again" }).evaluate((/** @type {HTMLElement} */ again) => {
+    again.click();
+    again.click();
+  });
+  await see(page, "#sent-alerts li", /Have you water.*Asked again/);
+  await card.getByRole("button", { name: "Stop" }).press("Enter");
+  await card.getByRole("button", { name: "Stop" }).waitFor({ state: "detached" });
+  assert.equal(await card.getByText("Asked again").count(), 1);
+  await start("home");
+});
