@@ -137,3 +137,27 @@ func TestARadioWithAirtimeInHandIsSoonBackAfterAFade(t *testing.T) {
 		})
 	}
 }
+
+// A start takes more than the allowance, so each copy for the friend waits for minutes.
+func TestAFirstTextIsNotStoppedByItsOwnNotes(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Second, 5 * time.Second, 20 * time.Second} {
+		net := rationed(t, 0, 1.2, 1, 1)
+		net.Run(wait)
+		net.Send(nth(0), mail.Offer{To: nth(1), Body: []byte("need insulin"), Deadline: 24 * time.Hour})
+		if !net.RunUntil(12*time.Hour, func() bool { return len(net.Inbox(nth(1))) > 0 }) {
+			t.Errorf("one that was offered after %v has not arrived", wait)
+		}
+	}
+}
+
+func TestAFirstTextTakesLittleMoreThanItsAirtime(t *testing.T) {
+	knownissue.Expect(t, "A radio of about 1 kbit/s with an airtime of 1% can need many hours after a start")
+	for _, kbitPerS := range []float64{1, 1.2} {
+		net := rationed(t, 0, kbitPerS, 1, 1)
+		net.Run(5 * time.Second)
+		net.Send(nth(0), mail.Offer{To: nth(1), Body: []byte("need insulin"), Deadline: 24 * time.Hour})
+		if !net.RunUntil(time.Hour, func() bool { return len(net.Inbox(nth(1))) > 0 }) {
+			t.Errorf("at %v kbit/s it has not arrived", kbitPerS)
+		}
+	}
+}

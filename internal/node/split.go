@@ -21,7 +21,7 @@ func (n *Node) Split(now time.Duration, to identity.Name) (split []Share) {
 		return nil
 	}
 	address, ok := n.post.Address(now, to)
-	if !ok {
+	if !ok || !n.directory.StillThere(now, address.ID) {
 		return nil
 	}
 	for slot, share := range n.relay.Shares(address) {

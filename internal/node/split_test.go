@@ -1,10 +1,15 @@
 package node_test
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/node"
 )
 
 func TestSplitForetellsWhatFriendsCarry(t *testing.T) {
@@ -29,5 +34,59 @@ func TestSplitForetellsWhatFriendsCarry(t *testing.T) {
 	}
 	if self, unknown := from.Split(net.Now(), "from"), from.Split(net.Now(), "nobody"); self != nil || unknown != nil {
 		t.Errorf("got %v for the node itself, and %v for an unknown name", self, unknown)
+	}
+}
+
+// awaitSplit asks as the API does.
+func awaitSplit(net *sim.Network, from, to identity.Name) (split []node.Share) {
+	for range 40 {
+		if net.Do(from, func(n *node.Node, now time.Duration) { split = n.Split(now, to) }); split != nil {
+			break
+		}
+		net.Run(50 * ms)
+	}
+	return split
+}
+
+func TestSplitGivesNoHopThatLeadsNowhere(t *testing.T) {
+	for seed := range uint64(12) {
+		name := func(kind string) identity.Name { return identity.Name(fmt.Sprint(kind, seed)) }
+		a, b, c, d := name("house"), name("shelter"), name("clinic"), name("home")
+		net := settled(t, seed, cable(a, b, ms, 1000), cable(b, c, ms, 1000), cable(a, d, ms, 1000), cable(d, c, ms, 1000))
+		deliver(t, net, a, c, time.Second)
+		net.Remove(d, c)
+		net.Kill(b)
+		for _, wait := range []time.Duration{30 * time.Second, time.Second, 10 * time.Second, 2 * time.Minute} {
+			net.Run(wait)
+			if split := awaitSplit(net, a, c); split != nil {
+				t.Errorf("seed %d: after %v more, got %v", seed, wait, split)
+			}
+		}
+		net.Start(b)
+		if net.Run(30 * time.Second); awaitSplit(net, a, c) == nil {
+			t.Errorf("seed %d: the way is back, but not shown", seed)
+		}
+	}
+}
+
+func TestSplitShowsAFarNameOnlyWhileItIsOn(t *testing.T) {
+	links := line(40)
+	for i := range links {
+		links[i].Delay = 8 * ms
+	}
+	net, far := settled(t, 1, links...), nth(39)
+	deliver(t, net, nth(0), far, 30*time.Second)
+	for _, on := range []bool{true, false, true} {
+		if !on {
+			net.Kill(far)
+		} else if !net.Running(far) {
+			net.Start(far)
+		}
+		net.Run(30 * time.Second)
+		for i := range 20 {
+			if net.Run(time.Duration(i) * 1300 * ms); (awaitSplit(net, nth(0), far) != nil) != on {
+				t.Errorf("look %d is wrong; the name is on: %v", i, on)
+			}
+		}
 	}
 }

@@ -48,9 +48,10 @@ type radio struct {
 	failure   error
 }
 
-// NewBind makes one that lasts until ctx ends. It calls receive on each radio's own goroutine.
-func NewBind(ctx context.Context, airtime File, receive func(from link.Endpoint, packet []byte)) *Bind {
-	return &Bind{ctx: ctx, receive: receive, ledger: ledger{file: airtime}, radios: map[string]*radio{}}
+// NewBind makes one that lasts until ctx ends. It calls receive on each radio's own goroutine. It takes the name of the
+// system's boot, if that is known.
+func NewBind(ctx context.Context, airtime File, boot string, receive func(from link.Endpoint, packet []byte)) *Bind {
+	return &Bind{ctx: ctx, receive: receive, ledger: ledger{file: airtime, boot: boot}, radios: map[string]*radio{}}
 }
 
 // Listen keeps these radios open, and no others. Nothing is sent to a friend that is revoked, but its new keys must be heard.

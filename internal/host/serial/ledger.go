@@ -3,6 +3,8 @@ package serial
 import (
 	"context"
 	"encoding/json"
+	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +27,7 @@ type File interface {
 type ledger struct {
 	mu   sync.Mutex
 	file File
+	boot string
 }
 
 // edit changes a device's entry, which is zero if there is none.
@@ -41,11 +44,34 @@ func (l *ledger) edit(now time.Time, device string, change func(wholeAt time.Tim
 	if len(text) > 0 && (json.Unmarshal(text, &entries) != nil || entries == nil) {
 		entries = map[string]time.Time{device: now.Add(link.AllowanceSpan)}
 	}
+	l.followClock(now, entries)
 	entries[device] = change(entries[device])
 	if text, err = json.Marshal(entries); err != nil {
 		return err
 	}
 	return l.file.Save(ctx, text)
+}
+
+// followClock moves the entries by as much as the clock was set since they were written. That shows in a further one, for
+// when the system began. After another boot, a clock that was set cannot be told from time that has passed.
+func (l *ledger) followClock(now time.Time, entries map[string]time.Time) {
+	const prefix = "boot "
+	text, _ := os.ReadFile("/proc/uptime")
+	seconds, _, _ := strings.Cut(string(text), " ")
+	up, err := time.ParseDuration(seconds + "s")
+	if err != nil || l.boot == "" {
+		return
+	}
+	began := now.Round(0).Add(-up)
+	written, sameBoot := entries[prefix+l.boot]
+	for name, at := range entries {
+		if strings.HasPrefix(name, prefix) {
+			delete(entries, name)
+		} else if sameBoot {
+			entries[name] = at.Add(began.Sub(written))
+		}
+	}
+	entries[prefix+l.boot] = began
 }
 
 // owed is what earlier runs may have used. That is all of it, unless the file can be both read and written.

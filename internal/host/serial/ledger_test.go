@@ -3,6 +3,7 @@ package serial
 import (
 	"context"
 	"io"
+	"runtime"
 	"testing"
 	"time"
 
@@ -26,7 +27,7 @@ func TestRestartsRenewNoAirtime(t *testing.T) {
 	for _, perRun := range []int{1, 7, 1000} {
 		disk, sent := new(file), time.Duration(0)
 		for range 200 {
-			b, r := NewBind(t.Context(), disk, nil), new(radio)
+			b, r := NewBind(t.Context(), disk, "", nil), new(radio)
 			b.radios[a.Device] = r
 			b.readAccount(r, a)
 			for i := 0; i < perRun && r.airtime.admit(time.Now(), a, packet); i++ {
@@ -44,6 +45,20 @@ func TestALedgerInDoubtLeavesNothingInHand(t *testing.T) {
 	for _, disk := range []*file{{unread: io.EOF}, {unsaved: io.EOF}, {text: []byte("{")}, {text: []byte("null")}, {text: []byte(`{"d":"9999-01-01T00:00:00Z"}`)}} {
 		if owed := (&ledger{file: disk}).owed(time.Now(), "d"); owed != link.AllowanceSpan {
 			t.Errorf("%+v: %v are owed", disk, owed)
+		}
+	}
+}
+
+func TestSettingTheClockBetweenTwoRunsChangesNoAirtime(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells when it began")
+	}
+	const used = link.AllowanceSpan / 2
+	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+		l, now := &ledger{file: new(file), boot: "b"}, time.Now()
+		l.edit(now, "d", func(time.Time) time.Time { return now.Add(used) })
+		if owed := l.owed(time.Now().Add(step), "d"); (owed - used - unwritten).Abs() > time.Minute {
+			t.Errorf("after a step of %v, %v are owed", step, owed)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func TestOnlyASerialPortIsOpened(t *testing.T) {
 }
 
 func TestARadioThatIsNoLongerListedIsGivenNothing(t *testing.T) {
-	b, a := NewBind(t.Context(), nil, nil), Address{Device: "radio", Baud: 9600, BitPerS: 9600, MTU: 255, Airtime: 100}
+	b, a := NewBind(t.Context(), nil, "", nil), Address{Device: "radio", Baud: 9600, BitPerS: 9600, MTU: 255, Airtime: 100}
 	r := &radio{queue: make(chan []byte, mostQueued), served: true}
 	b.radios[a.Device] = r
 	for _, listed := range [][]Address{{a}, nil} {

@@ -20,9 +20,10 @@ func (q *queue) tryAgain(now time.Duration) {
 }
 
 // turn is when a queue whose route has returned may send. Only one that needs little of its 30 s waits long, and no letter
-// spends more than half of what is left before its deadline.
+// spends more than half of what is left before its deadline. A timeout outlives a cut, so a long one shortens the turn.
 func (q *queue) turn(now time.Duration, found bool) time.Duration {
 	const someLetters, someBytes = 64, 16 << 10
+	const lastTry, usualTimeout = 24 * time.Second, 2 * time.Second // a third try leaves by then
 	if q.misses == 0 {
 		q.waitsAt = now
 	}
@@ -34,6 +35,8 @@ func (q *queue) turn(now time.Duration, found bool) time.Duration {
 	most := wire.Never
 	if _, bytes := q.path.Waiting(); bytes > someBytes || q.letters > someLetters || q.path.Limit().Thin != 0 {
 		most = post.BriefTurns
+	} else if timeout := q.path.Timeout(); timeout > usualTimeout {
+		most = max(post.BriefTurns, lastTry-2*timeout)
 	}
 	for m, n := q.open.first, 0; m != nil && n < someLetters; m, n = m.after, n+1 {
 		most = min(most, (m.due-q.o.log.Clock(now))/2)

@@ -46,6 +46,18 @@ func TestMailTakesItsTurnAfterAHealAsFarAsItCanAfford(t *testing.T) {
 	}
 }
 
+func TestATurnLeavesTimeForTwoOfALongTimeout(t *testing.T) {
+	s := healed(t, mail.Offer{Body: []byte("old"), Deadline: time.Hour})
+	path, began := &s.o.unsettled[0].to.queue.path, s.Now
+	path.Answered(9*time.Second, time.Second) // in a lag before the cut
+	for len(s.requests) == 0 && s.Now < began+time.Minute {
+		s.Wait(100 * time.Millisecond)
+	}
+	if third := s.Now - began + path.Backoff(1) + path.Backoff(2); third > 25*time.Second {
+		t.Errorf("its third try would leave after %v", third)
+	}
+}
+
 func TestANewLetterEndsTheWaitForATurn(t *testing.T) {
 	s := healed(t, mail.Offer{Body: []byte("old"), Deadline: time.Hour})
 	s.Wait(time.Second)
