@@ -35,8 +35,8 @@ package mail
 // copy, delivered becomes unknown.
 //
 // Lost history.
-//   - An orderly stop helps a move only if it could be noted. That fails if the folder's disk is full, or keeps no birth
-//     times, as with overlayfs. At an upgrade it is enough that the friend has had to catch up.
+//   - An orderly stop helps a move only if it could be noted. That fails if the folder's disk was full from the start,
+//     or keeps no birth times, as with overlayfs. At an upgrade it is enough that the friend has had to catch up.
 //   - A friend that lacks the node's card cannot show what it erased if it has lost a disk, removed the card under
 //     843aa44, or adds it again after 30 days while the node is broken.
 //   - A carried letter is unknown for an earlier loss at its destination unless clocks show that it came after that.
@@ -45,8 +45,6 @@ package mail
 //   - Two trips by courier take less: a friend that restarted, failed or ran 891f273, or a catch-up under an earlier release.
 //   - The status warns of friends with no room. While a blackout's backlog is being copied, it says only "covered: false".
 //   - A letter that never left can be unknown when its disk comes back, if that is an older copy or was away for long.
-//   - A node that gives up all its friends, and loses its disk again before any is back, may learn of the lost history only
-//     from a client's cursor. Mail that is under way to it then is unknown, even if it was offered after both losses.
 //
 // An id with no record. The page is affected only for a message that was written before the catch-up. An alert on a disk
 // that comes back goes on even if a second try has ended meanwhile, once the node has forgotten that try.

@@ -1,6 +1,6 @@
 # A term that only a cursor knows of makes a later letter `unknown`
 
-**Found by** the fault search, seed 980007473. All figures are from the simulator. The node is unchanged, and the judge now counts the case as [lost history](../limits.md#lost-history).
+**Found by** the fault search, seed 980007473. All figures are from the simulator. The node is unchanged, and the case is open (KL16).
 
 **What happens.** It shrinks to two rows and nine faults.
 
@@ -12,7 +12,7 @@
 The cursor is a sign because of [the bit](f12-slow-clock.md) that puts a term in doubt above all of the first era. With that bit removed the node notices nothing, and the seed passes.
 
 **Histories.** The letter is new. Or it was read before both losses, and the friend has come back from an image that lacks it. The destination has a friend that vouches, the cursor, and a letter that names the first era in both.
-`TestLimitLostHistoryATermThatOnlyACursorKnowsOfEndsTheEra` plays them. The second is outside the assumptions, and the sender could tell the two apart, so this is no proof that `unknown` is needed.
+`TestATermThatOnlyACursorKnowsOfEndsTheEra` plays them. The second is outside the assumptions, and the sender could tell the two apart, so this is no proof that `unknown` is needed.
 
 | Option | Result |
 |---|---|
@@ -24,6 +24,8 @@ The cursor is a sign because of [the bit](f12-slow-clock.md) that puts a term in
 
 **The judge** took an era to end at the loss, so a doubt covered only earlier offers. It now also covers the destination's 30 s to catch up, if that had given up every friend after an earlier loss and had no link to any since.
 That is looser than before. `TestOnlyATermThatNoFriendKnewOfCastsDoubtOnALaterLetter` has five near misses that still fail. A client that first shows its cursor after those 30 s can cause the same `unknown`, and the judge would still report it.
+
+**That excuse is gone again** (KC1), with its test and the words that widened the meaning of `unknown`, since the case is no proved limit. The seed and `TestALetterThatLeftAfterEveryLossIsNotUnknown` are expected to fail.
 
 **How often.** 1,500 seeds of `--aim limits` from 985000000, under the old judge, had no such case among 53,333 `unknown`s, and no other wrong answer.
 

@@ -28,3 +28,9 @@ Showing `delivered` from the deadline on would pass both scripts, as their deadl
 **Fix.** The courier is told to come again. Its offers are declined until a friend can write, since it repeats an offer within 20 s and a transfer ever more seldom. The same now goes for a sender with no room.
 
 **Test.** `TestACourierKeepsAReceiptUntilAFriendOfTheSenderCanWrite`.
+
+## Friends with room only for marks
+
+**A second attempt** made the same wait apply while no friend has room for an outcome. In the simulator the letter then stayed `pending`, and 400 seeds aimed at disks showed nothing new.
+It was taken out again. One full friend would break the 30 s for an outcome, which `TestADestinationKeepsAVerdictUntilItsOutcomeHasACopy` demands. And by reasoning, a friend that is full of this node's letters is freed only by their outcomes.
+`TestDeliveredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks` is expected to fail.

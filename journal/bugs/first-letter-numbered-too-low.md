@@ -14,3 +14,7 @@ One with no key gets a tag that spells its old number, so both ends keep its id.
 **Cost.** Such letters are written and copied twice. A destination on an earlier release shows one with no key under another id.
 
 **What it leaves.** They still fail if the sender restarts before that first answer, or if one of them has left, is of an alert, or has no key and has asked for couriers. So the judge still allows the early failure.
+
+**The restart is a limit.** In one history the letter was offered after the lost term, as above. In the other it was offered before it, and the node and its friend are both back from images that have it unsent.
+After a restart the node has the same in both: an unsent letter below its destination's last. A new number would break the order in the second, and clocks cannot be believed. So it fails, with a true `unknown`.
+`TestLimitLostPlaceALetterOfAnEarlierBootGetsNoNewNumber` plays both. Nobody has yet tried to refute this. The other cases are true failures after several lost disks, and got no mechanism.

@@ -15,6 +15,24 @@ import (
 // A copy of the store that has come as far is the latest. The file names its own inode, so one that is put back does not count.
 const StoppedFile = "data.stopped"
 
+// stopRoomFile becomes that file. It lies there while the node runs, so that a disk that fills up has room for it.
+const stopRoomFile = "data.running"
+
+// PrepareStop sets room aside for NoteStop.
+func (s *Store) PrepareStop() {
+	s.writeStopRoom(func(string) slot { return slot{} })
+}
+
+func (s *Store) writeStopRoom(content func(path string) slot) (path string, err error) {
+	path = filepath.Join(filepath.Dir(s.heads.mark), stopRoomFile)
+	file, err := s.files.open(path, os.O_CREATE)
+	if err != nil {
+		return path, err
+	}
+	defer file.Close()
+	return path, writeAndSync(file, content(path).encode())
+}
+
 func stoppedSlot(path string, stamp uint64, logs map[string]log) slot {
 	sum := crc64.New(crc64.MakeTable(crc64.ECMA))
 	for _, name := range slices.Sorted(maps.Keys(logs)) {
@@ -33,11 +51,8 @@ func (s *Store) NoteStop() {
 	if s.broken.Load() || s.heads.provisional.Load() || s.heads.header.cause != trusted || s.place.Load() == nil || s.replaced() {
 		return
 	}
-	dir := filepath.Dir(s.heads.mark)
-	path := filepath.Join(dir, StoppedFile)
-	if file, err := s.files.open(path, os.O_CREATE); err == nil {
-		writeAndSync(file, stoppedSlot(path, s.heads.header.stamp, s.logs).encode())
-		file.Close()
+	room, err := s.writeStopRoom(func(path string) slot { return stoppedSlot(path, s.heads.header.stamp, s.logs) })
+	if dir := filepath.Dir(room); err == nil && s.files.rename(room, filepath.Join(dir, StoppedFile)) == nil {
 		folder.SyncDir(dir)
 	}
 }

@@ -50,7 +50,7 @@ func TestOnlyTheLatestCopyOfAStoppedStoreIsWhole(t *testing.T) {
 
 func TestLimitLostHistoryACopyIsNotCalledWholeIfItsStopCouldNotBeNoted(t *testing.T) {
 	r := &rig{t: t, node: newNode(t), before: func(step, path string) error {
-		if step == "write" && filepath.Base(path) == StoppedFile {
+		if step == "write" && filepath.Base(path) == stopRoomFile {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -80,5 +80,25 @@ func TestACopyTakesTheOtherDisksPlaceOnlyInTheBootThatWroteTheMark(t *testing.T)
 		if origin := r.reopen().Origin(); origin.Suspect == "" || origin.Unmounted != (boot == "second") {
 			t.Errorf("in the %s boot: %+v", boot, origin)
 		}
+	}
+}
+
+func TestAStopIsNotedOnADiskThatHasFilledUp(t *testing.T) {
+	filled := false
+	r := &rig{t: t, node: newNode(t), before: func(step, path string) error {
+		if info, err := os.Stat(path); filled && step == "write" && (err != nil || info.Size() == 0) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	data := filepath.Join(r.node, folder.DataDir)
+	r.reopen().add(disk.Own, []byte("mail"))
+	r.PrepareStop()
+	filled = true
+	r.NoteStop()
+	must(t, errors.Join(r.Close(), os.Rename(data, data+".old"), os.CopyFS(data, os.DirFS(data+".old"))))
+	filled = false
+	if origin := r.reopen().Origin(); origin.Whole != (identify(data).born != 0) {
+		t.Errorf("%+v", origin)
 	}
 }

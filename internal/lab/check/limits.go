@@ -45,20 +45,6 @@ func (j *judge) cameBack(row int, due time.Duration) bool {
 	return erased <= due && back <= m.left && m.left <= j.outcomeDue(from, back)
 }
 
-// doubtedLate reports whether, by a time, a row's destination had lost a term that no friend knew of, as it had given up them all.
-// It then opens in the era before that term, until a client's cursor ends that era. A row may leave in between.
-func (j *judge) doubtedLate(row int, by time.Duration) bool {
-	to := j.s.Traffic[row].To
-	return slices.ContainsFunc(j.lives[to].losses, func(own loss) bool {
-		knows := func(e scenario.Edge) bool {
-			return !slices.ContainsFunc(j.lives[to].giveUps, func(g giveUp) bool {
-				return g.link == e.Link && j.lives[to].losses[0].To <= g.at && g.at <= own.killed && !j.mayHaveLinked(e.Link, g.at, own.killed)
-			})
-		}
-		return own.To <= by && j.messages[row].offered <= own.caughtUp && len(j.edges[to]) > 0 && !slices.ContainsFunc(j.edges[to], knows)
-	})
-}
-
 // numberedTooLow reports whether, by a time, a sender may have given a row a lower number than an earlier row to that
 // destination had. It finds that out from the first answer of one that it had written to, and then catches up in doubt.
 func (j *judge) numberedTooLow(row int, by time.Duration) bool {

@@ -161,28 +161,3 @@ func TestAnOutcomeIsDueOnceTheOnlyDiskWithItsLetterIsBack(t *testing.T) {
 		"false_status: that disk lacks it":     back(0.5, 63, 0, 1),
 	})
 }
-
-// Node 1 loses its disk at 10 s, gives up friends at 20 s, and is cut off from both until 60 s.
-func TestOnlyATermThatNoFriendKnewOfCastsDoubtOnALaterLetter(t *testing.T) {
-	after := func(offered float64, losses []float64, givenUp ...int) func(run) {
-		return func(r run) {
-			r.outage(scenario.Cut, 0, 5, 60)
-			r.outage(scenario.Cut, 1, 5, 60)
-			for _, at := range losses {
-				r.loseDisk(scenario.Wipe, 1, at)
-			}
-			for _, link := range givenUp {
-				r.s.Faults = append(r.s.Faults, scenario.Fault{At: sec(20), Action: scenario.GiveUp, Target: 1, Link: link})
-			}
-			r.send(offered, 0, 1).state(offered+1, history.Unknown)
-		}
-	}
-	runCases(t, map[string]func(run){
-		"ok: as it opens":                          after(61, []float64{10, 40}, 0, 1),
-		"false_status: long after":                 after(95, []float64{10, 40}, 0, 1),
-		"false_status: a friend was not given up":  after(61, []float64{10, 40}, 0),
-		"false_status: it still has that term":     after(61, []float64{10}, 0, 1),
-		"false_status: it had no catch-up to end":  after(61, []float64{40}, 0, 1),
-		"false_status: its friends have that term": after(75, []float64{10, 70}, 0, 1),
-	})
-}

@@ -40,6 +40,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail across a slow or flooded link can be over 30 s late", 177, AtLinks},
 		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},
+		{"Mail can be unknown though it left after every loss", 980007473, AtAll},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			knownissue.Expect(t, c.issue)

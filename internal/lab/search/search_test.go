@@ -155,7 +155,6 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a letter below last stays pending":            NewTrial(15678, AtNetwork),
 		"a real name is taken for a mistyped one":      NewTrial(18176, AtNetwork),
 		"a cancelled letter comes back without a body": NewTrial(38526, AtMail),
-		"only a cursor knows of a lost term":           NewTrial(980007473, AtAll),
 		"a second catch-up makes an era look young":    NewTrial(1995002896, AtAll),
 		"a misled node finds it out":                   NewTrial(7021321, AtAll),
 		"a friend must dial a node on an image":        NewTrial(7000603, AtHistory),
