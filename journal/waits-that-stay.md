@@ -14,7 +14,7 @@
 
 With a simulated quota of 20 MiB, the store now knows of it before copies reach 12 MiB. No real quota was tried.
 
-**A corrupt store folder.** The inode of `store-2.db` was cleared on a real ext4 image. The node stayed closed for the whole run. The plan was to rename the folder aside, but `mv` fails with "Structure needs cleaning".
+**A corrupt store folder** (KA32). The inode of `store-2.db` was cleared on a real ext4 image. The node stayed closed for the whole run. The plan was to rename the folder aside, but `mv` fails with "Structure needs cleaning".
 So the store takes the next name, as `heads` does. The same run then caught up, showed both old letters and took a new one.
 A plain I/O error does not count, since it may pass. Nor does the node step aside while a sign says that the folder has the only copy of some mail: only fsck can save that.
 A node that restarts after the file system gave up during a write still only relays. That write may or may not have been confirmed, so any answer could be wrong.
@@ -24,7 +24,7 @@ The mark is not synced, so that holds only in the boot of the system that wrote 
 
 ## Waits that stay
 
-In each row the node sees the same in both histories.
+In each row the node sees the same in both histories, and only the wait is right in both (KA31).
 
 | The wait | Opening is right if | And wrong if | Remedy |
 |---|---|---|---|
@@ -39,7 +39,7 @@ The second row was first taken for needless. Its test deleted both signs and exp
 
 ## An entry that no other disk knows of
 
-All of a node's friends stop writing as it takes a letter, and the sender cannot store a receipt. Other senders' mail then waits behind that entry. Four ways round it went into the model (`pass.go`), where two letters stand for two senders.
+All of a node's friends stop writing as it takes a letter, and the sender cannot store a receipt. Other senders' mail then waits behind that entry (KA22). Four ways round it went into the model (`pass.go`), where two letters stand for two senders.
 
 | Way | Run | Result |
 |---|---|---|

@@ -6,40 +6,49 @@ import (
 )
 
 func TestARestoredNodeDoesNotOpenOnTheCopyOfAFriendThatItRemoved(t *testing.T) {
-	bothWays(t, "off at the removal", func(t *testing.T, off bool) {
-		w := twoTowns(t, 1, 2, 10_000)
-		w.Remove("clinic", "c2")
-		w.Remove("c2", "clinic")
-		w.become(resumption, "delivered", w.write(0, "m1")...)
-		w.lose("clinic", w.Wipe)
-		if w.covered("clinic"); off {
-			w.Kill("c1")
-		}
-		w.Cut("clinic", "c1")
-		w.lose("c2", w.Remember)
-		w.Kill("clinic")
-		w.Remember("clinic")
-		w.Start("clinic")
-		w.Remove("clinic", "c1")
-		w.reads(resumption, "m1")
-		if w.covered("clinic"); off {
-			w.Run(5 * time.Minute)
-			w.Start("c1")
-			w.Run(3 * time.Minute)
-		}
-		w.Run(resumption)
-		w.each(w.Kill, "c2", "clinic")
-		w.lose("c1")
-		w.Remember("clinic")
-		w.RestoreBackup("clinic", "c2")
-		w.Restore("clinic", "c1")
-		w.Start("clinic")
-		w.Run(2 * time.Minute)
-		w.waitsFor("clinic", "c1")
-		w.Start("c2")
-		w.Run(2 * time.Minute)
-		if read, err := w.page(new(string)); err != nil || read != nil {
-			t.Errorf("it shows %v, %v", read, err)
-		}
-	})
+	bothWays(t, "off at the removal", func(t *testing.T, off bool) { comeBackToARemovedFriend(t, off, true) })
+}
+
+func TestANodeWithOldSettingsDoesNotOpenOnTheCopyOfAFriendThatItRemoved(t *testing.T) {
+	t.Parallel()
+	comeBackToARemovedFriend(t, false, false)
+}
+
+func comeBackToARemovedFriend(t *testing.T, off, backup bool) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Remove("clinic", "c2")
+	w.Remove("c2", "clinic")
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.lose("clinic", w.Wipe)
+	if w.covered("clinic"); off {
+		w.Kill("c1")
+	}
+	w.Cut("clinic", "c1")
+	w.lose("c2", w.Remember)
+	w.Kill("clinic")
+	w.Remember("clinic")
+	w.Start("clinic")
+	w.Remove("clinic", "c1")
+	w.reads(resumption, "m1")
+	if w.covered("clinic"); off {
+		w.Run(5 * time.Minute)
+		w.Start("c1")
+		w.Run(3 * time.Minute)
+	}
+	w.Run(resumption)
+	w.each(w.Kill, "c2", "clinic")
+	w.lose("c1")
+	w.Remember("clinic")
+	if w.RestoreBackup("clinic", "c2"); !backup {
+		w.Wipe("clinic") // nothing then says that the settings are old
+	}
+	w.Restore("clinic", "c1")
+	w.Start("clinic")
+	w.Run(2 * time.Minute)
+	w.waitsFor("clinic", "c1")
+	w.Start("c2")
+	w.Run(2 * time.Minute)
+	if read, err := w.page(new(string)); err != nil || read != nil {
+		t.Errorf("it shows %v, %v", read, err)
+	}
 }

@@ -30,3 +30,22 @@ The rule only adds a wait, and is not in the model.
 **Test.** `TestARestoredNodeDoesNotOpenOnTheCopyOfAFriendThatItRemoved`.
 
 **Cost.** One small datagram a minute to each removed friend that keeps the card.
+
+## Four more ways to that copy
+
+**Found by** a tester (a model): `former_friends_copy_undoes_a_cancel` and `upgrade_former_friend_gives_an_old_node_its_outdated_copy`.
+
+| Case | Cause | Fix |
+|---|---|---|
+| An image with `data/` emptied, or `node.key` alone | Only a restore waited. | An answer says which side ended the friendship. If the node did, and its settings still name that friend, they are old, and the catch-up becomes a restore. |
+| A further friend that has long been off | Any other copy ended the wait. | Some list must know that the friend was retired. |
+| The node runs 9ca07a8 | It cannot read that a copy is old. | Its shelf is erased once each has removed the other. That release erased it when the keeper alone had. |
+
+**A first try** went by every farewell. 17 of 500 seeds aimed at friends then waited for good, as when a friend was removed during a catch-up. So only the farewell that follows a retirement counts, and it names that mark.
+It also waited if only the friend had ended the friendship, and no other had come as far. Some of those seeds still waited for that, and it was taken out.
+
+**Not chosen** (reasoned). A wait for every lapsed copy. A friend's mistake with a card would then need the owner at each lost disk.
+
+**Tests.** `TestANodeWithOldSettingsDoesNotOpenOnTheCopyOfAFriendThatItRemoved`, and the two scripts.
+
+**The search reports this wait,** since its owners never give such a friend up: 3 of 1,000 seeds aimed at friends. 617000481 and 618000177 did so before this change. In 617000195 the later friend has lost its disk too, so the only copy left is indeed old. The judge was not changed.

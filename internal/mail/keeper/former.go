@@ -25,9 +25,10 @@ func (s *shelf) setRemoved(removed bool) {
 	}
 }
 
-// expired reports whether a former friend's shelf is to be erased.
+// expired reports whether a former friend's shelf is to be erased. An owner on an earlier release cannot be told that
+// its copy is old, so that goes once each has removed the other.
 func (k *Keeper) expired(s *shelf) bool {
-	return s.removed && (s.end == 0 || s.label.unlisted >= watches || k.notices.Revoked(s.owner))
+	return s.removed && (s.end == 0 || s.label.unlisted >= watches || k.notices.Revoked(s.owner) || s.label.left && s.label.format == 0)
 }
 
 // servesFormer is false for an owner that is open, which must find other keepers.
@@ -37,19 +38,21 @@ func (k *Keeper) servesFormer(s *shelf, f *Frame) bool {
 
 // watch counts the time for which the owner is no friend, and returns when it is next needed.
 func (s *shelf) watch(now time.Duration) (next time.Duration) {
-	l := s.label
-	switch {
-	case s.writing != nil: // its end would replace the label
+	if s.writing != nil { // its end would replace the label
 		return wire.Never
+	}
+	l := s.label
+	l.left, s.left = l.left || s.left, false
+	switch {
 	case !s.removed:
-		l.unlisted, l.lapsed = 0, (l.lapsed || s.left) && (s.session == nil || s.session.behind || !s.session.used)
-		s.left = false
+		away := s.session == nil || s.session.behind || !s.session.used
+		l.unlisted, l.lapsed, l.left = 0, l.lapsed && away, l.left && away
 	case s.watchEnd == 0:
 		l.lapsed, s.watchEnd = s.end > 0, now+watchLength
 	case now >= s.watchEnd:
 		l.unlisted, s.watchEnd = min(l.unlisted+1, watches), now+watchLength
 	}
-	if l.unlisted != s.label.unlisted || l.lapsed != s.label.lapsed {
+	if l.unlisted != s.label.unlisted || l.lapsed != s.label.lapsed || l.left != s.label.left {
 		s.relabel(l)
 		return now + 1
 	}

@@ -40,7 +40,7 @@ type Frame struct {
 	Room     int64     // bytes that the owner may still store; negative while it is using Spare
 	Spare    int64     // more room, for marks and for trims
 	Unused   bool      // of a Stranger; see Message
-	Erased   mark.Mark // likewise; see Tombstones
+	Erased   mark.Mark // likewise; see Tombstones, and for a farewell Keeper.Retire
 	Proof    []byte    // of a Stale that answers nothing; see Keeper.Proof
 	stream.Segment
 }

@@ -37,6 +37,7 @@ func (g *Guard) advanceCatchUp(now time.Duration) {
 	c := g.catchUp
 	if c != nil && c.stage == asking {
 		g.friends.review(c, g.notices)
+		g.doubtSettings(now)
 		if g.makeRoom(now, c) {
 			return
 		}

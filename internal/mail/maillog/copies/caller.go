@@ -62,8 +62,8 @@ func (g *Guard) Called(now time.Duration, name identity.Name, held keeper.State)
 
 // repeatFarewell is for a caller that was retired. It may have been off then, and must not pass its copy off as the latest.
 func (fs *Friends) repeatFarewell(now time.Duration, name identity.Name) {
-	if fs.stance.phase == open && (slices.Contains(fs.former, name) || !fs.retired[name].None()) {
-		fs.office.Send(now, name, post.Upkeep, (&keeper.Frame{Kind: keeper.Stranger}).Encode())
+	if at := fs.retired[name]; fs.stance.phase == open && !at.None() && fs.roster.answering != 0 {
+		fs.office.Send(now, name, post.Upkeep, (&keeper.Frame{Kind: keeper.Stranger, Erased: at}).Encode())
 	}
 }
 

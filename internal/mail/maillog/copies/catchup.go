@@ -54,6 +54,8 @@ type catchUp struct {
 	reminded bool   // and has run on, so it has forgotten no term
 	seconds  uint32 // the latest time of day that a friend has given
 	retired  retirements
+	left     uint64        // the friends that say so; see keeper.Message
+	parted   retirements   // by every list, those of callers too
 	agreeAt  time.Duration // at the soonest, or 0
 	firstRefill
 
@@ -168,14 +170,7 @@ func (f *friend) excused() bool { return f.givenUp || f.dropped || f.retired }
 
 // awaits reports whether a friend holds it up.
 func (c *catchUp) awaits(f *friend) bool {
-	return c.stage != agreed && !f.excused() && (f.owes() && (c.stage != proposing || c.stored&f.bit == 0) || c.needs(f) || f.outdated && c.onlyOutdated())
-}
-
-// onlyOutdated reports whether a restored node has found copies only at friends that had dropped it. It may well have run on
-// with others, and acknowledged or cancelled what those copies have.
-func (c *catchUp) onlyOutdated() bool {
-	holders := c.roster.those(func(f *friend) bool { return f.answered && !f.blank })
-	return c.restored && c.stage == asking && holders != 0 && holders&^c.roster.those(func(f *friend) bool { return f.outdated }) == 0
+	return c.stage != agreed && !f.excused() && (f.owes() && (c.stage != proposing || c.stored&f.bit == 0) || c.needs(f) || c.mayBeOutdated(f))
 }
 
 // friendless is true of a node that was restored from a backup with no friend in it. It has nothing to open with, and

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -27,8 +28,8 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 		closed.Cause += `, and it has no friend to ask: add one that it had, or give a revoked one's new certificate to "voltmesh announce"`
 	case g.catchUp != nil && g.catchUp.listenUntil != 0 && g.state.Began(local.Restored):
 		closed.Cause += ", and it listens some seconds for friends that are newer than its backup"
-	case g.catchUp != nil && g.catchUp.onlyOutdated():
-		closed.Cause += ", and only former friends have copies, which may be old: connect any friend that it made later. " +
+	case g.catchUp != nil && slices.ContainsFunc(g.roster.friends, g.catchUp.mayBeOutdated):
+		closed.Cause += ", and only former friends have its latest known copies, which may be old: connect any friend that it made later. " +
 			"If it made none, give those up, and it goes on with their copies"
 	case g.catchUp != nil && g.catchUp.awaitsDisk() && g.origin.Hidden:
 		closed.Cause = "a disk is mounted over the data/ that the node last ran on, and " + g.catchUp.Doubt + ": stop the node, unmount that disk, and run the " +

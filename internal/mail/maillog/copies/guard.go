@@ -37,8 +37,9 @@ const (
 // A stance is what a guard lets the other parts see of itself.
 type stance struct {
 	phase  phase
-	life   uint32      // changes at each boot, and each time that the log closes
-	origin disk.Origin // until it has opened
+	life   uint32         // changes at each boot, and each time that the log closes
+	origin disk.Origin    // until it has opened
+	keeper *keeper.Keeper // the node's, once it has been briefed
 }
 
 // A Guard opens a log that nothing contradicts, closes it at a sign that it is behind, and has it catch up.
@@ -53,7 +54,6 @@ type Guard struct {
 	friends *Friends
 	roster  *roster // theirs
 	copier  *Copier
-	keeper  *keeper.Keeper // the node's, once it has been briefed
 
 	adopt   func(*past.Findings) // see Owner
 	dismiss func()

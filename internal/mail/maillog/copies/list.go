@@ -150,7 +150,9 @@ func (c *Copier) retireFormer(now time.Duration) {
 	}
 	at, retired := c.newMark(now), retirements{}
 	for _, name := range c.friends.former {
-		retired[name] = at
+		if retired[name] = at; c.friends.stance.keeper != nil && c.roster.answering != 0 {
+			c.friends.stance.keeper.Retire(now, name, at)
+		}
 	}
 	c.friends.former = nil
 	c.friends.relist(nil, retired)

@@ -1,0 +1,48 @@
+package copies
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/local"
+)
+
+// A node may have run on after a friendship ended, with friends that its settings no longer name. It may then have
+// acknowledged or cancelled what the former friend holds. So a catch-up waits until it hears of that time.
+
+// noteParting takes an answer to a catch-up. By giving a friend up, the owner has said to go on with its copy.
+func (g *Guard) noteParting(f *friend, m *keeper.Message) {
+	c, heeded := g.catchUp, !slices.Contains(g.state.GivenUp, f.name)
+	f.outdated, f.blank = m.Lapsed && heeded, m.Unused
+	if c.left &^= f.bit; m.Left && heeded {
+		c.left |= f.bit
+	}
+	_, retired := g.secrets.readList(m.Friends)
+	c.parted.add(retired)
+}
+
+// mayBeOutdated reports whether that wait is for this friend's copy. If the node dropped it, its settings or some list must
+// know of that. If only the friend did, a restored node needs another that has had copies.
+func (c *catchUp) mayBeOutdated(f *friend) bool {
+	switch {
+	case c.stage != asking || c.moved || !f.answered || f.excused():
+		return false
+	case c.left&f.bit != 0:
+		return (c.restored || !f.unlisted) && !f.highest.Less(c.parted[f.name])
+	}
+	return c.restored && f.outdated && !f.blank && !slices.ContainsFunc(c.roster.friends, func(o *friend) bool {
+		return o.answered && !o.blank && !o.outdated
+	})
+}
+
+// doubtSettings makes a restore of a catch-up whose settings prove to be old, as they are on an image.
+func (g *Guard) doubtSettings(now time.Duration) {
+	c := g.catchUp
+	unheard := g.roster.those(func(f *friend) bool { return !f.answered && !f.excused() })
+	if !c.restored && unheard == 0 && slices.ContainsFunc(g.roster.friends, c.mayBeOutdated) {
+		g.state.Circumstances, g.disk.Restate = g.state.Circumstances|local.Restored, true
+		c.restored, c.listenUntil = true, now+hearCallersFor
+		c.Doubts("its settings may lack a newer friend")
+	}
+}
