@@ -202,7 +202,7 @@ func (c *Copier) raise(now time.Duration) {
 		r.Places[batch.Safe], b.At = b.Last, now
 	}
 	for _, b := range r.Batches[r.After(batch.Kept):r.After(batch.Safe)] {
-		if bits.OnesCount64(b.Holders) < copies && !b.Later && now < b.At+secondPatience && c.takers(b) != 0 {
+		if bits.OnesCount64(b.Holders) < copies && !b.Later && c.awaitsSecond(now, b) {
 			break
 		}
 		r.Places[batch.Kept], r.Backlog, b.Body = b.Last, r.Backlog-b.Size, nil
@@ -212,6 +212,21 @@ func (c *Copier) raise(now time.Duration) {
 	if c.alone() || c.holdsOff && r.Needed <= r.Places[batch.Safe] {
 		c.confirmAlone()
 	}
+}
+
+// awaitsSecond reports whether a batch still waits for that copy. A friend that was silent throughout one such wait gets no
+// other until it is heard, or each call of a client would take that long while a dead link counts as up.
+func (c *Copier) awaitsSecond(now time.Duration, b *batch.Batch) bool {
+	takers := c.takers(b)
+	if now < b.At+secondPatience {
+		return takers&c.roster.those(func(f *friend) bool { return f.heardAt >= f.missedFrom }) != 0
+	}
+	for _, f := range c.roster.friends {
+		if takers&b.Sent&f.bit != 0 {
+			f.missedFrom = b.At
+		}
+	}
+	return false
 }
 
 func (c *Copier) confirmAlone() {

@@ -160,6 +160,28 @@ func TestASecondCopyIsWaitedForOnlySoLong(t *testing.T) {
 	s.levels(1, 1, 1)
 }
 
+func TestASilentFriendIsWaitedForOnceUntilItIsHeard(t *testing.T) {
+	s := newCopyScript(t)
+	a, b := s.befriend("a", ms, 1000), s.befriend("b", 2*ms, 1000)
+	s.step(ms, "")
+	for n, want := range []string{"a:1 b:1", "a:2 b:2", "a:3 b:3"} {
+		s.write(100)
+		s.step(0, want)
+		s.syncs(a)
+		s.step(0, "")
+		switch n {
+		case 0:
+			s.levels(1, 0, 0)
+			s.step(secondPatience, "")
+		case 1:
+			s.levels(2, 2, 2)
+			b.heardAt = s.now
+		case 2:
+			s.levels(3, 2, 2)
+		}
+	}
+}
+
 func TestALeafOnAThinLinkIsASecondKeeperOnlyIfNoOtherCanBe(t *testing.T) {
 	s := newCopyScript(t)
 	a, leaf, far := s.befriend("a", ms, 1000), s.befriend("l", 5*ms, 32), s.befriend("f", 300*ms, 1000)

@@ -40,6 +40,8 @@ type friend struct {
 	calledAt time.Duration // see Guard.call
 	goneAt   time.Duration // when it stopped answering, or Never
 
+	missedFrom time.Duration // when the latest wait for its second copy began that came to nothing
+
 	met     bool      // it has answered this boot
 	metIn   uint32    // the life in which it last did; in another it may be on another disk
 	doubted bool      // it has made a claim that was not proved at once
