@@ -32,9 +32,9 @@ func (l *Log) adopt(found *past.Findings) {
 	r.Places, l.disk.Boots = [batch.Levels]uint64{r.Head.Place, safe, safe, safe}, found.Boots.In(t.ID)
 	l.disk.NoteSafe()
 	for _, f := range list {
-		if r.Floor.Less(f.Key) {
+		if r.Floor.Less(f.Key()) {
 			r.Batches, r.Bytes = append(r.Batches, f.Batch), r.Bytes+f.Size
-			l.trimmer.briefs.Add(f.Hauled().Briefs, 1)
+			l.trimmer.briefs.Add(f.Rare().Briefs, 1)
 		}
 	}
 	for _, b := range r.Batches[r.After(Kept):] {

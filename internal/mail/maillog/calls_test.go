@@ -12,7 +12,7 @@ import (
 func TestACallDoesNotWaitBehindThoseOfLaterRecords(t *testing.T) {
 	l := newLog(&disk.Memory{}, "a")
 	l.row.Batches = []*batch.Batch{{}}
-	l.row.Batches[0].Place, l.row.Batches[0].Last, l.row.Batches[0].Key.Place = 1, 3, 1
+	l.row.Batches[0].Place, l.row.Batches[0].Last = 1, 3
 	var calls Calls
 	var order []int
 	for i, place := range []uint64{2, 3, 1, 2} {

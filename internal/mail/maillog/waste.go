@@ -23,7 +23,7 @@ const (
 	// several batches if it must, to keep up.
 	unnoticed  = 100 * time.Millisecond
 	mostAtOnce = 4
-	// A batch takes 200 bytes of memory, however small it is. A log may have so many, and one more for so many live bytes.
+	// A batch takes 140 bytes of memory, however small it is. A log may have so many, and one more for so many live bytes.
 	spareBatches = 12 << 10
 	liveForBatch = 2048
 	// Bodies are not charged for memory, so the budget bounds those further batches too. It has one for so many bytes.

@@ -58,41 +58,53 @@ const (
 )
 
 // A Batch is the index of one. Each new record in it has a place; those that it carries forward keep their first marks.
+// A small router can have 50,000, so a field that few need belongs in [Rare].
 type Batch struct {
 	mark.Run
-	Key   mark.Mark // of its first place
-	Index uint64    // on this node's disk, or 0 until it is synced
-	Size  int
-	Trims bool
-	Later bool          // see Import.AppendLater and copier.postpone
-	Ahead bool          // see Log.AppendAhead
-	Skew  time.Duration // see Home.Skew
-	Body  []byte        // until it is Kept
-	At    time.Duration // when it was written, and then when it became Safe
+	Index  uint64 // on this node's disk, or 0 until it is synced
+	Size   int
+	Trims  bool
+	Later  bool          // see Import.AppendLater and copier.postpone
+	Ahead  bool          // see Log.AppendAhead
+	branch uint8         // see Key
+	Body   []byte        // until it is Kept
+	At     time.Duration // when it was written, and then when it became Safe
 
 	// One bit for each friend that has synced it; that has it to sync; and of those, that is not late with it.
 	Holders, Sent, Awaited uint64
 	Enclosed               uint64 // and for each that was last sent it with the pieces of its letters as patches
-	// Of a trim: what it carries, and the friends that may still hold that where it was before.
-	Haul    *Haul
+
+	rare *Rare
+}
+
+// Rare is what few batches have.
+type Rare struct {
+	Skew time.Duration // see Home.Skew
+
+	// Of a trim: where its records were before, and the friends that may still hold them there.
+	From    Span
 	Earlier uint64
+	Briefs  Tally
+
 	// The friends, of those that are short of room, that hold what its records end. It has no other records then.
 	Ends  uint64
 	Ended mark.Mark // the key of the last batch that has some of that
 }
 
-// A Haul is what a trim carries. It lies apart, as most batches are no trims and a log has thousands.
-type Haul struct {
-	From   Span // where its records were before
-	Briefs Tally
+// Rare is zero for most batches.
+func (b *Batch) Rare() Rare {
+	if b.rare == nil {
+		return Rare{}
+	}
+	return *b.rare
 }
 
-// Hauled is the zero haul for a batch that is no trim.
-func (b *Batch) Hauled() Haul {
-	if b.Haul == nil {
-		return Haul{}
+// SetRare is Rare for writing.
+func (b *Batch) SetRare() *Rare {
+	if b.rare == nil {
+		b.rare = &Rare{}
 	}
-	return *b.Haul
+	return b.rare
 }
 
 // A Span is the marks between two, inclusive. The zero value has none.
@@ -123,9 +135,17 @@ func ParseSpan(tick []byte) (s Span) {
 	return s
 }
 
+// Key is that of its first place.
+func (b *Batch) Key() mark.Mark {
+	return mark.Mark{Term: b.Term, Place: b.Place + uint64(b.branch)*BranchSize, Boot: b.Boot}
+}
+
+// SetKey is needed only on the own branch of a fork.
+func (b *Batch) SetKey(key mark.Mark) { b.branch = uint8((key.Place - b.Place) / BranchSize) }
+
 // EndKey is the key of its last place.
 func (b *Batch) EndKey() mark.Mark {
-	return mark.Mark{Term: b.Term, Place: b.Key.Place + b.Last - b.Place, Boot: b.Boot}
+	return mark.Mark{Term: b.Term, Place: b.Key().Place + b.Last - b.Place, Boot: b.Boot}
 }
 
 // A Header begins a batch's body.
@@ -187,7 +207,7 @@ func (h Home) Skew() time.Duration {
 	if h.Batch == nil {
 		return 0
 	}
-	return h.Batch.Skew
+	return h.Batch.Rare().Skew
 }
 
 // Encloses reports whether some friend holds the pieces of a letter there as patches. It must be new in that batch.

@@ -48,10 +48,10 @@ func (r *Row) After(level Level) int {
 
 // Search returns the index of the first batch whose key is not below that one.
 func (r *Row) Search(key mark.Mark) int {
-	if n := len(r.Batches); n == 0 || r.Batches[n-1].Key.Less(key) {
+	if n := len(r.Batches); n == 0 || r.Batches[n-1].Key().Less(key) {
 		return n
 	}
-	i, _ := slices.BinarySearchFunc(r.Batches, key, func(b *Batch, key mark.Mark) int { return b.Key.Compare(key) })
+	i, _ := slices.BinarySearchFunc(r.Batches, key, func(b *Batch, key mark.Mark) int { return b.Key().Compare(key) })
 	return i
 }
 
@@ -87,7 +87,7 @@ func (r *Row) SomeKept(found *mark.Mark, such func(*Batch) bool) bool {
 	}
 	for _, b := range slices.Backward(kept) {
 		if such(b) {
-			*found = b.Key
+			*found = b.Key()
 			return true
 		}
 	}

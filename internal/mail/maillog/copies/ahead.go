@@ -18,7 +18,7 @@ const longestQueue = time.Second
 func (c *Copier) handOutAhead(now time.Duration, ready uint64) {
 	r := c.row
 	r.Ahead = slices.DeleteFunc(r.Ahead, func(b *batch.Batch) bool {
-		return b.Holders != 0 || r.Reached(batch.Safe, b.End()) || !r.Floor.Less(b.Key)
+		return b.Holders != 0 || r.Reached(batch.Safe, b.End()) || !r.Floor.Less(b.Key())
 	})
 	for _, b := range r.Ahead {
 		if b.Awaited&ready == 0 && r.Reached(batch.Durable, b.End()) {

@@ -122,7 +122,7 @@ func (c *Copier) holds(f *friend, held []keeper.Holding) (stale bool) {
 	var old []keeper.Holding
 	var trimmed batch.Span
 	for _, b := range c.row.Batches {
-		trimmed.Add(b.Hauled().From)
+		trimmed.Add(b.Rare().From)
 	}
 	f.floor = mark.Mark{}
 	for _, h := range held {
@@ -138,17 +138,19 @@ func (c *Copier) holds(f *friend, held []keeper.Holding) (stale bool) {
 	gone := !f.whole || c.roster.those(func(f *friend) bool { return !f.answered && !f.dropped }) == 0
 	for _, b := range c.row.Batches {
 		had := b.Holders&f.bit != 0
-		b.Holders, b.Earlier = b.Holders&^f.bit, b.Earlier&^f.bit
+		if b.Holders &^= f.bit; b.Rare().Earlier != 0 {
+			b.SetRare().Earlier &^= f.bit
+		}
 		if marks.Has(b.Mark) {
 			b.Holders |= f.bit
 		}
 		if b.Holders == 0 && (had || gone) && c.row.Reached(batch.Safe, b.End()) {
 			c.row.Marked = mark.Max(c.row.Marked, b.EndKey())
 		}
-		if b.Trims && slices.ContainsFunc(old, b.Hauled().From.Meets) {
-			b.Earlier |= f.bit
+		if b.Trims && slices.ContainsFunc(old, b.Rare().From.Meets) {
+			b.SetRare().Earlier |= f.bit
 		}
-		if b.Earlier != 0 {
+		if b.Rare().Earlier != 0 {
 			c.exposed = append(c.exposed, b)
 		}
 	}
@@ -170,11 +172,11 @@ func (c *Copier) stored(r *request) {
 	}
 	c.passed = mark.Max(c.passed, r.Safe)
 	if b, bit := r.batch, r.to.bit; b != nil {
-		if b.Holders == 0 && (b.Trims || !c.row.Marked.Less(b.Key)) {
+		if b.Holders == 0 && (b.Trims || !c.row.Marked.Less(b.Key())) {
 			c.repairs++
 		}
 		b.Holders, b.Sent, b.Awaited = b.Holders|bit, b.Sent&^bit, b.Awaited&^bit
-		if b.Earlier != 0 && !c.skipped.None() { // another may now be the first that is owed
+		if b.Rare().Earlier != 0 && !c.skipped.None() { // another may now be the first that is owed
 			c.rescan()
 		}
 	}
@@ -197,7 +199,7 @@ func (c *Copier) raise(now time.Duration) {
 			break
 		}
 		if b.Holders == 0 {
-			r.Marked, r.Outdated = b.EndKey(), mark.Max(r.Outdated, b.Ended)
+			r.Marked, r.Outdated = b.EndKey(), mark.Max(r.Outdated, b.Rare().Ended)
 		}
 		r.Places[batch.Safe], b.At = b.Last, now
 	}
@@ -260,9 +262,9 @@ func (c *Copier) takers(b *batch.Batch) uint64 {
 func (c *Copier) needs(f *friend, b *batch.Batch) int64 {
 	size := int64(b.Size)
 	switch {
-	case b.Earlier&f.bit != 0 && b == c.FirstOwed(f.bit, f.bit):
+	case b.Rare().Earlier&f.bit != 0 && b == c.FirstOwed(f.bit, f.bit):
 		return size - max(0, f.spare-keeper.RoomUnit)
-	case b.Ends&f.bit != 0:
+	case b.Rare().Ends&f.bit != 0:
 		return size - f.spare*2/3
 	case b.Holders|b.Awaited == 0 && b.Size <= smallBatch:
 		return size - f.spare/2
@@ -286,15 +288,15 @@ func (c *Copier) MayHold(b *batch.Batch) uint64 {
 	if b.Boot != c.boot || b.Term != c.row.Head.Term {
 		has |= c.roster.those(func(f *friend) bool { return !f.answered && !f.dropped })
 	}
-	return has | b.Earlier
+	return has | b.Rare().Earlier
 }
 
 // FirstOwed returns the trim that keeps a friend from dropping more, or nil. A friend drops a record only once it has
 // the trim that carries that on, or two others have. Those that are on their way to some friends count as there.
 func (c *Copier) FirstOwed(friend, onTheirWay uint64) (first *batch.Batch) {
 	for _, b := range c.exposed {
-		owed := b.Earlier&^b.Holders&^(b.Sent&onTheirWay)&friend != 0 && !c.WellCopied(b)
-		if owed && (first == nil || b.Hauled().From.First.Less(first.Hauled().From.First)) {
+		owed := b.Rare().Earlier&^b.Holders&^(b.Sent&onTheirWay)&friend != 0 && !c.WellCopied(b)
+		if owed && (first == nil || b.Rare().From.First.Less(first.Rare().From.First)) {
 			first = b
 		}
 	}
@@ -303,7 +305,7 @@ func (c *Copier) FirstOwed(friend, onTheirWay uint64) (first *batch.Batch) {
 
 // coming reports whether a batch is on its way to a friend, or may yet be. It takes the key up to which all were handed out.
 func (c *Copier) coming(b *batch.Batch, handedOut mark.Mark) bool {
-	return !b.Key.Less(handedOut) || c.roster.answering&(b.Sent|c.roster.those(func(f *friend) bool { return !f.answered })) != 0
+	return !b.Key().Less(handedOut) || c.roster.answering&(b.Sent|c.roster.those(func(f *friend) bool { return !f.answered })) != 0
 }
 
 // plan returns what the friends are to be told now. The list lasts until the next call.
@@ -410,27 +412,27 @@ func (c *Copier) handOut(now time.Duration, ready uint64, from mark.Mark, first,
 	unmet := c.roster.those(func(f *friend) bool { return !f.met })&^away != 0
 	for _, b := range r.Batches[first:end] {
 		if r.HeldBack(b) {
-			return b.Key
+			return b.Key()
 		}
 		if b.Later && !old && r.Places[batch.Safe] < b.Last {
 			continue
 		}
-		if old && unmet && !c.lostCopies && b.Boot != c.boot && r.Marked.Less(b.Key) {
+		if old && unmet && !c.lostCopies && b.Boot != c.boot && r.Marked.Less(b.Key()) {
 			continue // a friend that has not answered may hold it
 		}
 		for bits.OnesCount64(b.Holders&^away|b.Awaited&ready) < wanted {
 			f, _ := c.soonest(now, b, ready)
 			if f == nil {
-				c.skipped = mark.Min(cmp.Or(c.skipped, b.Key), b.Key)
+				c.skipped = mark.Min(cmp.Or(c.skipped, b.Key()), b.Key())
 				break
 			}
 			if f.unstored >= window || f.queued() || old && f.busy(now) {
-				return b.Key
+				return b.Key()
 			}
 			c.ask(now, f, c.copyFor(now, f, b))
 		}
 	}
-	return r.Batches[end-1].Key.Next()
+	return r.Batches[end-1].Key().Next()
 }
 
 // soonest returns the friend that should be done first with a further copy of a batch, and how long it should need.
@@ -449,7 +451,7 @@ func (c *Copier) soonest(now time.Duration, b *batch.Batch, ready uint64) (best 
 		spared := c.spared(now, f, b)
 		wait := f.wait(now, b.Size-spared)
 		// Briefs are most of what a catch-up fetches, so they are scattered over all friends that are about as quick.
-		if b.Hauled().Briefs.Bytes >= leastWindow {
+		if b.Rare().Briefs.Bytes >= leastWindow {
 			wait += wait / 4 / 256 * time.Duration(wire.Mix(wire.Mix(b.Place)^f.bit)%256)
 		}
 		if f.leaf && f.thin() && b.Holders|b.Awaited != 0 { // it needs that link for its own mail
@@ -473,7 +475,7 @@ func (c *Copier) replaceLate(now time.Duration, ready uint64) {
 		for _, r := range f.requests {
 			b := r.batch
 			if b == nil || r.late || ready&f.bit == 0 || jammed && f.crossing(r) ||
-				!c.row.Floor.Less(b.Key) || bits.OnesCount64(b.Holders|b.Awaited&ready) > copies {
+				!c.row.Floor.Less(b.Key()) || bits.OnesCount64(b.Holders|b.Awaited&ready) > copies {
 				continue
 			}
 			b.Awaited &^= f.bit

@@ -76,7 +76,7 @@ func newCopyScript(t *testing.T) *copyScript {
 
 func (s *copyScript) write(size int) *batch.Batch {
 	s.Head = place(int(s.Head.Place) + 1)
-	b := &batch.Batch{Run: mark.Run{Mark: s.Head, Last: s.Head.Place}, Key: s.Head, Size: size, At: s.now}
+	b := &batch.Batch{Run: mark.Run{Mark: s.Head, Last: s.Head.Place}, Size: size, At: s.now}
 	s.Batches, s.Places[batch.Durable], s.Needed = append(s.Batches, b), b.Last, b.Last
 	return b
 }
@@ -235,7 +235,7 @@ func TestSpareRoomIsForOnlyCopiesEndsAndTheTrimThatIsOwed(t *testing.T) {
 		kind func(s *copyScript, b *batch.Batch, friend uint64)
 	}{
 		"an only copy":             {3000, func(*copyScript, *batch.Batch, uint64) {}},
-		"the end of what it holds": {6000, func(_ *copyScript, b *batch.Batch, friend uint64) { b.Ends = friend }},
+		"the end of what it holds": {6000, func(_ *copyScript, b *batch.Batch, friend uint64) { b.SetRare().Ends = friend }},
 		"a trim of what it holds":  {9000 - keeper.RoomUnit, func(s *copyScript, b *batch.Batch, friend uint64) { s.owe(b, place(1), friend) }},
 	} {
 		for more, want := range []string{"a:1", "a:safe1"} {
@@ -252,7 +252,7 @@ func TestSpareRoomIsForOnlyCopiesEndsAndTheTrimThatIsOwed(t *testing.T) {
 
 // owe makes a batch a trim of records that those friends hold at that mark.
 func (s *copyScript) owe(trim *batch.Batch, from mark.Mark, friends uint64) {
-	trim.Trims, trim.Haul, trim.Earlier, s.exposed = true, &batch.Haul{From: batch.Span{First: from, Last: from}}, friends, append(s.exposed, trim)
+	trim.Trims, *trim.SetRare(), s.exposed = true, batch.Rare{From: batch.Span{First: from, Last: from}, Earlier: friends}, append(s.exposed, trim)
 }
 
 func TestAFriendDropsNothingThatHasOnlyOneCopyElsewhere(t *testing.T) {
@@ -413,7 +413,7 @@ func TestBriefsAreScatteredOverTheFriendsThatAreAboutAsQuick(t *testing.T) {
 	slow, held := s.befriend("f", 20*ms, 64), map[*friend]int{}
 	s.watch(s.now)
 	for range 100 {
-		s.write(batch.FullSize).Haul = &batch.Haul{Briefs: batch.Tally{Count: 1000, Bytes: batch.FullSize}}
+		s.write(batch.FullSize).SetRare().Briefs = batch.Tally{Count: 1000, Bytes: batch.FullSize}
 		for _, r := range s.plan(s.now) {
 			held[r.to]++
 		}

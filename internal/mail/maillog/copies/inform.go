@@ -57,7 +57,7 @@ func (c *Copier) spreadTo(now time.Duration, f *friend) {
 func (c *Copier) drop(now time.Duration, f *friend) {
 	floor := c.unneeded
 	if b := c.FirstOwed(f.bit, 0); b != nil {
-		floor = mark.Min(floor, b.Hauled().From.First)
+		floor = mark.Min(floor, b.Rare().From.First)
 	}
 	if !f.floor.Less(floor) || c.orphaned() {
 		return
@@ -65,10 +65,10 @@ func (c *Copier) drop(now time.Duration, f *friend) {
 	f.floor, f.stale = floor, floor != c.unneeded
 	c.ask(now, f, &request{Message: keeper.Message{Verb: keeper.Drop, Floor: floor}})
 	c.exposed = slices.DeleteFunc(c.exposed, func(b *batch.Batch) bool {
-		if b.Hauled().From.Last.Less(floor) {
-			b.Earlier &^= f.bit
+		if b.Rare().From.Last.Less(floor) {
+			b.SetRare().Earlier &^= f.bit
 		}
-		return b.Earlier == 0
+		return b.Rare().Earlier == 0
 	})
 }
 

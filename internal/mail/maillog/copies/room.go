@@ -53,7 +53,7 @@ func (c *Copier) AwaitsDisks(now, long time.Duration) bool {
 	crossed := 0
 	for _, f := range c.roster.friends {
 		for _, r := range f.requests {
-			if b := r.batch; b != nil && f.up && !f.crossing(r) && !r.late && b.Holders == 0 && !c.row.Reached(batch.Confirmed, b.Key) {
+			if b := r.batch; b != nil && f.up && !f.crossing(r) && !r.late && b.Holders == 0 && !c.row.Reached(batch.Confirmed, b.Key()) {
 				crossed += b.Size
 			}
 		}

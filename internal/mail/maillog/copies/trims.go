@@ -22,13 +22,13 @@ func (c *Copier) Trimmed(old []*batch.Batch) (holders uint64) {
 		c.replaced |= b.Holders | b.Sent
 	}
 	c.freed = false
-	c.exposed = slices.DeleteFunc(c.exposed, func(b *batch.Batch) bool { return !c.row.Floor.Less(b.Key) })
+	c.exposed = slices.DeleteFunc(c.exposed, func(b *batch.Batch) bool { return !c.row.Floor.Less(b.Key()) })
 	return c.replaced
 }
 
 // CarriedIn takes a new batch that has some of their records.
 func (c *Copier) CarriedIn(trim *batch.Batch) {
-	if trim.Earlier != 0 {
+	if trim.Rare().Earlier != 0 {
 		c.exposed = append(c.exposed, trim)
 	}
 }

@@ -67,7 +67,7 @@ func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
 	f := &Finding{Batch: b, Header: h, Fetched: fetched}
 	b.Trims, s.List = !h.Floor.None(), append(s.List, f)
 	spanned, mail := false, false
-	var hauled batch.Haul
+	var hauled batch.Rare
 	hauled.Briefs = b.Read(body, func(record batch.Record) bool {
 		s.Boots.Note(record)
 		if record.Data[0] >= batch.FirstKind && !b.Has(record.Mark) {
@@ -87,7 +87,7 @@ func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
 		hauled.From = batch.Span{First: mark.Mark{Place: 1}, Last: batch.MarkOf(h.Floor)}
 	}
 	if b.Trims {
-		b.Haul = new(hauled)
+		*b.SetRare() = hauled
 	}
 	return true
 }
@@ -95,7 +95,7 @@ func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
 // Order gives the findings their keys in a term, and sorts them.
 func Order(t *Term, list []*Finding) {
 	for _, f := range list {
-		f.Key = t.Key(f.Mark)
+		f.SetKey(t.Key(f.Mark))
 	}
-	slices.SortFunc(list, func(a, b *Finding) int { return a.Key.Compare(b.Key) })
+	slices.SortFunc(list, func(a, b *Finding) int { return a.Key().Compare(b.Key()) })
 }

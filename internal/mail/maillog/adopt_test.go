@@ -1,0 +1,31 @@
+package maillog
+
+import (
+	"runtime"
+	"testing"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+// 9ca07a8 let a log have so many before a router of 30 MiB died of them.
+func TestAStartTakesLittleMemoryForEachBatch(t *testing.T) {
+	const batches = 50_000
+	memory := &disk.Memory{}
+	l := newLog(memory)
+	for range batches {
+		l.AppendLazily(0, []byte{FirstKind})
+		l.commit(0)
+		memory.Complete(disk.Own)
+		l.Synced(0, nil)
+	}
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	l = newLog(memory)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	kept, all := (after.HeapAlloc-before.HeapAlloc)/batches, (after.TotalAlloc-before.TotalAlloc)/batches
+	if len(l.row.Batches) != batches || kept > 150 || all > 360 {
+		t.Errorf("each of %d batches took %d bytes, and keeps %d", len(l.row.Batches), all, kept)
+	}
+}
