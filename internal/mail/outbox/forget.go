@@ -112,7 +112,7 @@ func (f *forgotten) Carry(record maillog.Record) []byte {
 		_, tag, _ := readOutcome(r)
 		hash = hashOf(tag)
 	case kindBriefFinal:
-		_, tag, _, _ := readBriefFinal(record)
+		_, tag, _, _, _ := readBriefFinal(record)
 		hash = hashOf(tag)
 	case kindBriefSpent:
 		_, _, hash = readSpent(record)

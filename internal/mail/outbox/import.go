@@ -48,7 +48,7 @@ func Mentioned(record maillog.Record) (to identity.Name, tag letter.Tag, number 
 		_, number = readNote(r, record.Mark)
 		return identity.ReadName(r), letter.ReadTag(r), number, true
 	case kindBriefFinal:
-		to, tag, number, _ = readBriefFinal(record)
+		to, tag, number, _, _ = readBriefFinal(record)
 		return to, tag, number, true
 	}
 	return to, tag, number, false

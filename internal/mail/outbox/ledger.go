@@ -31,6 +31,7 @@ type events[More any] struct {
 type eventCommon struct {
 	numbers, alias mark.Mark // see packed.Split, and feed.Item
 	home           maillog.Home
+	era            mark.Term      // see message.leftIn
 	verdict        letter.Verdict // 0 for a lapse, and for an outcome that is struck out
 }
 
@@ -110,7 +111,7 @@ func (l *ledger) putFinal(i int, m *message) {
 	if i < 0 {
 		row.to, l.keys = l.names.Add(m.to), l.keys+keysIn(m.tag)
 	}
-	l.finals.put(i, m.number, m.final.Item, eventCommon{home: m.home, verdict: m.verdict}, row)
+	l.finals.put(i, m.number, m.final.Item, eventCommon{home: m.home, era: m.leftIn(), verdict: m.verdict}, row)
 }
 
 // move is for an outcome that is carried forward.
@@ -140,7 +141,7 @@ func (l *ledger) letter(i int) *message {
 	common, number := l.finals.Shared(i), l.finals.number(i)
 	return &message{
 		number: number, tag: l.tag(i), to: l.to(i), home: common.home, verdict: common.verdict,
-		final: &event{Item: l.finals.At(i)}, lapse: l.lapseOf(number), filed: true,
+		final: &event{Item: l.finals.At(i), era: common.era}, lapse: l.lapseOf(number), filed: true,
 	}
 }
 

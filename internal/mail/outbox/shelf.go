@@ -12,7 +12,8 @@ import (
 // An unconfirmed letter that there is no room for is shelved: only its row in the ledger is left. Its cancel goes again once
 // its name is back. Until then these stand in for its verdict, and say what an answer can prove.
 const (
-	shelvedLeft   = abandoned - 3 + iota // in an era that is not remembered
+	shelvedInEra  = abandoned - 4 + iota // it left in the era that its outcome names
+	shelvedLeft                          // in an era that is not remembered
 	shelvedUnsent                        // by this log
 	shelvedUnseen                        // and no other boot can have sent it
 )
@@ -22,7 +23,7 @@ const (
 	recallTurn   = 20 * time.Second
 )
 
-func shelved(v letter.Verdict) bool { return shelvedLeft <= v && v < abandoned }
+func shelved(v letter.Verdict) bool { return shelvedInEra <= v && v < abandoned }
 
 // plain is a verdict as all but the shelf see it.
 func plain(v letter.Verdict) letter.Verdict {
@@ -30,6 +31,31 @@ func plain(v letter.Verdict) letter.Verdict {
 		return abandoned
 	}
 	return v
+}
+
+// leftIn is the era that goes with shelvedInEra, and otherwise 0.
+func (m *message) leftIn() mark.Term {
+	switch {
+	case m.verdict != shelvedInEra:
+		return 0
+	case m.unsettled != nil:
+		return m.era
+	}
+	return m.final.era
+}
+
+func appendLeftIn(b []byte, v letter.Verdict, era mark.Term) []byte {
+	if v != shelvedInEra {
+		return b
+	}
+	return era.Append(b)
+}
+
+func readLeftIn(r *wire.Reader, v letter.Verdict) mark.Term {
+	if v != shelvedInEra {
+		return 0
+	}
+	return mark.ReadTerm(r)
 }
 
 // A shelf asks about those letters, a few at a time. It is a [post.Roster] of their names.
@@ -54,12 +80,14 @@ type recall struct {
 }
 
 // verdictFor is abandoned if an answer could not be judged without more than a row has.
-func (s *shelf) verdictFor(m *message) letter.Verdict {
+func (s *shelf) verdictFor(now time.Duration, m *message) letter.Verdict {
 	switch o := s.o; {
-	case m.shared != 0 || m.stopped || !m.receipt.None() || m.standing != inPlace || o.Origins[m.tag] != nil || o.carrier.Carriage(m) != nil:
+	case m.shared != 0 || m.stopped || !m.receipt.None() || m.standing != inPlace || o.Origins[m.tag] != nil || o.carrier.Stage(m) == Carried:
 		return abandoned
-	case m.left || m.tag.Keyed() && o.mayLackKeys():
+	case m.tag.Keyed() && o.mayLackKeys() || m.left && !o.orphan(now, m).Since.None():
 		return shelvedLeft
+	case m.left:
+		return shelvedInEra
 	case o.passedUnsent(m):
 		return shelvedUnseen
 	}
@@ -161,15 +189,16 @@ func (s *shelf) hear(now time.Duration, d *destination, report letter.Report, a 
 	if !s.holds(row) || o.ledger.to(row) != d || a.Era != d.era {
 		return
 	}
-	was, verdict := o.ledger.finals.Shared(row).verdict, abandoned
+	was, verdict := *o.ledger.finals.Shared(row), abandoned
+	left := was.verdict <= shelvedLeft // with no era, a refusal counts only in the first of all
 	switch v := report.Verdict; {
 	case v == letter.OtherEra && s.find(report.Number) >= 0:
 		o.ask(now, s.recalled[s.find(report.Number)].message)
 		return
 	case v == letter.Taken:
 		verdict = v
-	case v == letter.Refused && (was != shelvedLeft || a.Era == 0), v == letter.Forgotten && was == shelvedUnseen,
-		v == letter.Stopped && report.Alone && was != shelvedLeft:
+	case v == letter.Refused && (!left || a.Era == was.era), v == letter.Forgotten && was.verdict == shelvedUnseen,
+		v == letter.Stopped && report.Alone && !left:
 		verdict = letter.Refused
 	case v != letter.Refused && v != letter.Forgotten && v != letter.Unknown: // a sweep asks again
 		return

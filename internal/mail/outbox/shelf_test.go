@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -95,11 +96,55 @@ func TestShelvedLettersAreRecalledAFewAtATimeAndInTurn(t *testing.T) {
 	}
 }
 
-func TestAShelvedLetterThatLeftSettlesInALaterEra(t *testing.T) {
+func TestAShelvedLetterThatLeftIsRefusedOnlyInItsEra(t *testing.T) {
+	for era, want := range map[mark.Term]string{0: "", 5: ", 1 expired, 2 expired", 6: ""} {
+		for _, trims := range []bool{false, true} {
+			s := newScript(t)
+			s.head.Era = 5
+			s.offer(2, 1, time.Second)
+			if s.shelveAll(); trims {
+				for range 20 {
+					s.Log.Append(s.Now, append([]byte{0xff}, make([]byte, 60_000)...))
+					s.Wait(time.Second)
+				}
+			}
+			s.restart()
+			s.head.Era = era
+			s.farReturns()
+			s.say(letter.Refused, 1, 2)
+			s.Wait(time.Second)
+			s.outcomes("1 unconfirmed, 2 unconfirmed" + want)
+		}
+	}
+}
+
+type atStage struct {
+	noCarrier
+	stage Stage
+}
+
+func (c atStage) Stage(*Letter) Stage           { return c.stage }
+func (atStage) Carriage(*Letter) *mail.Carriage { return &mail.Carriage{} }
+
+func TestAShelvedLetterThatAskedForCouriersExpiresUnlessOneHadIt(t *testing.T) {
+	for stage, want := range map[Stage]string{Wished: ", 1 expired", Carried: ""} {
+		s := newScript(t)
+		s.o.SetCarrier(atStage{stage: stage})
+		s.offer(1, 1, time.Second)
+		s.shelveAll()
+		s.farReturns()
+		s.say(letter.Refused, 1)
+		s.Wait(time.Second)
+		s.outcomes("1 unconfirmed" + want)
+	}
+}
+
+func TestAShelvedLetterThatWasStoppedSettles(t *testing.T) {
 	knownissue.Expect(t, "A shelved message can stay unconfirmed")
 	s := newScript(t)
-	s.head.Era = 5
 	s.offer(1, 1, time.Second)
+	s.Wait(2 * time.Second)
+	s.say(letter.Stopped, 1)
 	s.shelveAll()
 	s.farReturns()
 	s.say(letter.Refused, 1)
