@@ -55,7 +55,9 @@ func TestAnEntryThatIsLostTwiceBehindAnUnwritableFriendIsNotReadTwice(t *testing
 func TestACancelledLetterExpiresThoughItHasAnOldBlankReceipt(t *testing.T) {
 	t.Parallel()
 	w := stranded(t)
-	ids := w.leaves("m1")
+	w.write(0, "m1") // only now does the clinic find that its friend cannot write
+	w.Run(resumption)
+	ids := w.leaves("m2")
 	w.Cut("clinic", "c1")
 	w.Kill("home")
 	w.Run(resumption)
