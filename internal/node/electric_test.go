@@ -55,8 +55,18 @@ func solveDirectly(names []identity.Name, links []sim.Link, sink identity.Name) 
 }
 
 func TestVoltagesMatchADirectSolve(t *testing.T) {
-	worst, sum, count := 0.0, 0.0, 0
+	var seeds []uint64
 	for seed := range uint64(40) {
+		seeds = append(seeds, seed)
+	}
+	if count := compareVoltages(t, seeds...); count < 1000 {
+		t.Errorf("only %d voltages were compared", count)
+	}
+}
+
+func compareVoltages(t *testing.T, seeds ...uint64) (count int) {
+	worst, sum := 0.0, 0.0
+	for _, seed := range seeds {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		nodes := 2 + dice.IntN(15)
 		links := randomGraph(dice, nodes, dice.IntN(2*nodes))
@@ -72,10 +82,8 @@ func TestVoltagesMatchADirectSolve(t *testing.T) {
 			}
 		}
 	}
-	if count < 1000 {
-		t.Errorf("only %d voltages were compared", count)
-	}
 	t.Logf("%d voltages were off by %.2f nepers on average and %.2f at worst", count, sum/float64(count), worst)
+	return count
 }
 
 func TestTrafficSplitsInProportionToCurrent(t *testing.T) {

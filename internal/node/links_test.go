@@ -92,6 +92,23 @@ func TestTrafficLeavesAPathThatHasSlowed(t *testing.T) {
 	}
 }
 
+// The destination's field reaches the sender only by the link that slows, and no voltage in it changes further up.
+func TestTrafficLeavesAPathThatHasSlowedAtAFieldsRim(t *testing.T) {
+	for seed := range uint64(4) {
+		net := settled(t, seed,
+			cable("from", "best", 10*ms, 1000), cable("best", "to", 10*ms, 1000),
+			cable("from", "other", 19*ms, 1000), cable("other", "to", 19*ms, 1000))
+		net.Change("from", "best", func(c *radio.Conditions) { c.Delay *= 6 })
+		for range 30 {
+			deliver(t, net, "from", "to", time.Second)
+			net.Run(time.Second)
+		}
+		if via := trace(t, net, "from", "to").Path[0]; via != "other" {
+			t.Fatalf("seed %d: the way is by %s", seed, via)
+		}
+	}
+}
+
 // A machine that is short of processor time delays packets at random. If that caused adverts, it would get worse.
 func TestJitterCausesFewAdverts(t *testing.T) {
 	long.Test(t)

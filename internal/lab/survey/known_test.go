@@ -29,6 +29,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		"copies share a leaf's thin link":        {late, 43037, 100, false},
 		"the other side of a ring has room":      {late, 43039, 100, false},
 		"a crowd is judged by too small a share": {refused, 121, 100, true},
+		"look-ups go unanswered in a flood":      {refused, 931050, 0, false},
 		"one stream is judged by one path":       {refused, 77006, 100, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -124,3 +124,23 @@ func TestAPacketLeavesACircleOfTethers(t *testing.T) {
 		}
 	}
 }
+
+func TestALongTetherCarriesMailWhereItsFieldWasWithdrawn(t *testing.T) {
+	const hops = 2 * mostSlips
+	var links [][3]int
+	for i := range hops {
+		links = append(links, [3]int{i, i + 1, 1000})
+	}
+	n := newNetwork(hops+1, links...)
+	end := n.stations[0]
+	end.Fields.Hold(n.now, end.id, field.None)
+	n.run(15 * time.Second)
+	for i, s := range n.stations[1:] {
+		if s.Fields.Level(end.id) != field.None {
+			t.Fatal("the field is still there")
+		}
+		s.Tether(n.now, s.friendSlot(n.stations[i].id), &Packet{From: end.id})
+	}
+	n.send(hops, 0)
+	n.expectAll(t, 2*time.Second)
+}

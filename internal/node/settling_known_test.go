@@ -1,0 +1,51 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/sim"
+)
+
+const settlingIssue = "Routing can settle slowly or roughly"
+
+func TestVoltagesMatchADirectSolveWhereCorrectionsTakeManyTicks(t *testing.T) {
+	knownissue.Expect(t, settlingIssue)
+	compareVoltages(t, 84, 89, 138, 178, 400, 456, 516, 542)
+}
+
+func TestALongLineElectsNoLandmarkThatMustRetire(t *testing.T) {
+	knownissue.Expect(t, settlingIssue)
+	var links []sim.Link
+	for i := range 399 {
+		links = append(links, cable(nth(i), nth(i+1), 30*ms, 1000))
+	}
+	net, err := sim.New(links, sim.Options{Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	net.Run(30 * time.Second)
+	elected := len(landmarks(net))
+	if net.Settle(sim.SettleLimit); len(landmarks(net)) < elected {
+		t.Fatalf("%d of %d landmarks are left after %v", len(landmarks(net)), elected, net.Now())
+	}
+}
+
+func TestABacklogLeavesAFastLinkThatBeginsToLoseMostPackets(t *testing.T) {
+	knownissue.Expect(t, "A link that loses most packets can make mail late")
+	const letters, detourNeeds = 16, 10 * time.Second
+	for seed := range uint64(4) {
+		net := settled(t, seed, cable("a", "b", 100*ms, 10_000), cable("a", "c", 200*ms, 1000), cable("c", "b", 200*ms, 1000),
+			cable("from", "a", ms, 10_000), cable("b", "to", ms, 10_000))
+		for range letters {
+			net.Send("from", offer("to", 64<<10))
+		}
+		net.Run(time.Second)
+		net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
+		if net.Run(30*time.Second + detourNeeds); len(net.Inbox("to")) != letters {
+			t.Errorf("seed %d: %d of %d letters have come", seed, len(net.Inbox("to")), letters)
+		}
+	}
+}
