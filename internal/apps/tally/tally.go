@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -45,8 +44,9 @@ type reply struct {
 }
 
 // caseless is the same for a text in any letter case. The language is not known, so that goes for the Turkish i too.
+// The tables of x/text's cases are too large for a router.
 func caseless(text string) string {
-	return strings.ReplaceAll(norm.NFD.String(cases.Fold().String(strings.ToUpper(text))), "i\u0307", "i")
+	return strings.NewReplacer("i\u0307", "i", "ß", "ss").Replace(strings.ToLower(strings.ToUpper(norm.NFD.String(text))))
 }
 
 func choiceOf(q *mail.Alert, text string) int {
