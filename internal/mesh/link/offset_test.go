@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 )
 
@@ -24,6 +25,24 @@ func TestAClockIsReadAgainOnceAQueueHasGone(t *testing.T) {
 					t.Errorf("end %d slow from %s: %s is ahead by %s to %s (%v)", slowEnd, slowFrom, l.Friend.Name, least, most, known)
 				}
 			}
+		}
+	}
+}
+
+func TestALossyLinkKnowsItsFriendsClockWhenItJoins(t *testing.T) {
+	knownissue.Expect(t, "An age can be some seconds too low across a very lossy link")
+	for _, loss := range []float64{0.3, 0.5, 0.65} {
+		ignorant := 0
+		for seed := range uint64(300) {
+			s := newStar(seed, 1, radio.Conditions{Delay: 100 * ms, KbitPerS: 1000, Loss: loss}, 0)
+			l := s.stations[0].At(0)
+			s.runUntil(time.Minute, func() bool { return l.State().InCircuit() })
+			if _, _, known := l.Ahead(); !known && l.State().InCircuit() {
+				ignorant++
+			}
+		}
+		if ignorant > 1 {
+			t.Errorf("at a loss of %v, %d of 300 did not", loss, ignorant)
 		}
 	}
 }
