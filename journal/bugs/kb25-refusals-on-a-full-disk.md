@@ -1,4 +1,4 @@
-# KB25: a full destination could not write many refusals
+# KB25, KA27: a full destination could not write many refusals
 
 - **Found by** the fault search, seed 30006885: 30,000 letters stay `unconfirmed` until the disk is freed. There are two causes.
 - **Fixed.** Only a new record lets settled verdicts be forgotten, and there was no room for that record. Nor was the log trimmed until 64 KiB of it had died, which is more than may fit.

@@ -5,3 +5,9 @@
 - **Fix:** the memory budget bounds those too. The bound stays above what a round of trims may leave, or the log would be trimmed without end.
 - **Test:** `TestBodiesEarnNoMoreBatchesThanTheBudgetHolds`.
 - **Cost:** by arithmetic, a small board with a full inbox writes it again after 20,000 small batches instead of 75,000, and copies it again to a friend.
+
+## The script then ran out of time
+
+- **Guessed:** that the router sends ever more slowly, because it rewrites its inbox.
+- **Measured:** the cost comes in rounds, and does not grow. Near the bound the heap sat at `GOMEMLIMIT`, with 130 collections a second, and the index was its largest part. A thousand readings took 1.2 s of processor time at first, 11 s during the first rewrite, and 3 to 5 s after it. The test machine's load did the rest: on a calmer one, the same code sent all 30,000 in time.
+- **Fix:** [a smaller index](dead-records-killed-the-first-start.md). The unchanged script then held on a busy machine, with 26,615 readings in 23.5 MiB, where it had taken 25.7. That was one run. It needs 25,000, so a busier machine can still stop it in its set-up.

@@ -20,9 +20,6 @@ var open = map[string][]string{
 	"A message that has arrived stays unsettled while no friend of its sender can write": {
 		"read_letter_fails_behind_a_read_only_friend",
 	},
-	"A small router with a full inbox sends ever more slowly": {
-		"unread_photos_let_sent_texts_kill_a_small_router",
-	},
 	"Commands cannot reach a node of 9ca07a8 through a tunnel": {
 		"command_refuses_a_node_it_used_to_reach",
 	},

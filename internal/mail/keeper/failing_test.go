@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
@@ -63,5 +64,22 @@ func TestABatchThatAnAnswerOfferedCanBeFetchedAfterTheDiskIsMended(t *testing.T)
 	}
 	if got, _, _ := v.stream.Read(); !slices.Equal(got, new(batch(1, 2)).Encode()) {
 		t.Errorf("the fetch brought %x", got)
+	}
+}
+
+func TestSlowWritesDoNotKeepEachOtherHung(t *testing.T) {
+	k := (&desk{T: t}).boot(0).keeper
+	k.SetFriends([]identity.Name{"a", "b", "c"})
+	hangs := func(owner identity.Name, from, to time.Duration) bool {
+		s := k.shelf(owner)
+		s.writing, s.triedAt = k.newWrite(s), from
+		k.mend(to, s)
+		return s.hung
+	}
+	if !hangs("a", 0, hungAfter) || !hangs("b", hungAfter, hungAfter+hungTooAfter) {
+		t.Fatal("a write during the stall is not hung")
+	}
+	if k.Synced("a", nil); hangs("c", hungAfter+hungTooAfter, hungAfter+3*hungTooAfter) {
+		t.Error("a write that began after the stall is hung")
 	}
 }
