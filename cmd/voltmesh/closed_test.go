@@ -70,18 +70,20 @@ func TestAPhoneGetsBulletinsWhileItsNodeCatchesUp(t *testing.T) {
 		defer response.Body.Close()
 		phones = append(phones, bufio.NewScanner(response.Body))
 	}
-	office.do("bulletin", "leave the shore")
-	for i, phone := range phones {
-		for !strings.Contains(phone.Text(), "leave the shore") {
-			if !phone.Scan() {
-				t.Fatalf("phone %d did not ring: %v", i, phone.Err())
+	ring := func(text string) {
+		t.Helper()
+		for i, phone := range phones {
+			for !strings.Contains(phone.Text(), text) {
+				if !phone.Scan() {
+					t.Fatalf("phone %d did not ring for %q: %v", i, text, phone.Err())
+				}
 			}
 		}
 	}
+	office.do("bulletin", "leave the shore")
+	ring("leave the shore")
+	office.do("send", "home", "need insulin")
+	office.do("send", "ana@home", "need insulin")
 	away.start()
-	for _, phone := range phones { // each must come again for its mail
-		for phone.Scan() {
-		}
-		check(t, phone.Err())
-	}
+	ring("need insulin")
 }

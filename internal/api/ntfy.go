@@ -78,8 +78,8 @@ func (s *server) subscribe(given *bookmarks, carry carrier) http.HandlerFunc {
 			refuse(w, err)
 			return
 		}
-		if sub.topics[1] != nil && sub.topics[1].growth != nil {
-			defer s.streams.add(sub, deskOf(r))()
+		if desk, known := r.Context().Value(deskKey{}).(Desk); known && sub.topics[1] != nil {
+			defer s.streams.add(sub, desk)()
 		}
 		carry(w, r, sub.flow)
 	}
@@ -117,7 +117,7 @@ func (s *server) readSubscription(r *http.Request, given *bookmarks) (sub *subsc
 	}
 	err = sub.beginAt(r.Form.Get("since"))
 	if closed != nil {
-		sub.topics[1] = s.closedMailTopic(r)
+		sub.topics[1] = s.closedMailTopic(r, sub)
 	}
 	return sub, err
 }

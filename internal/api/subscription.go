@@ -1,18 +1,15 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
-	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -83,8 +80,12 @@ func (s *server) bulletinTopic() *topic {
 
 // mailTopic reads one message at a time, and keeps only its notification. So a phone that stalls holds a few kB.
 func (s *server) mailTopic(r *http.Request) (*topic, error) {
-	if r.Context().Value(deskKey{}) == nil {
-		return nil, &mail.Closed{Cause: "its people are not known yet"}
+	if r.Context().Value(deskKey{}) == nil { // its people were not known when the call began
+		desk, err := s.deskFor(r)
+		if err != nil {
+			return nil, err
+		}
+		r = r.WithContext(context.WithValue(r.Context(), deskKey{}, desk))
 	}
 	look, err := s.inboxOf(r)
 	if err == nil {
@@ -103,15 +104,24 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 	}}, nil
 }
 
-// closedMailTopic lets bulletins pass meanwhile. It ends the stream once the mail is open, and the client then says where it stands.
-func (s *server) closedMailTopic(r *http.Request) *topic {
-	return &topic{read: func(string) ([]notification, string, error) {
-		desk, err := s.deskFor(r)
-		if err == nil {
-			_, _, err = desk.InboxOf(readers.Default, "", 1)
+// closedMailTopic lets bulletins pass, and becomes the real topic once the mail is open. Nothing tells the mail that waited for
+// that moment from older mail, so a client that named no place gets all.
+func (s *server) closedMailTopic(r *http.Request, sub *subscription) *topic {
+	t := new(topic)
+	t.read = func(string) ([]notification, string, error) {
+		open, err := s.mailTopic(r)
+		if since := r.Form.Get("since"); err == nil && !slices.Contains([]string{"", "none", "latest"}, since) {
+			alone := *sub
+			alone.topics = [2]*topic{1: open}
+			err = alone.beginAt(since)
 		}
-		return nil, "", cmp.Or(err, io.EOF)
-	}}
+		if r.Form.Del("after"); err != nil {
+			return nil, "", err
+		}
+		*t = *open
+		return nil, "", new(mail.Closed) // so that it is read again
+	}
+	return t
 }
 
 // skipUntil passes what is known to have been here before a Unix time. A notification's own time is that of its sending,

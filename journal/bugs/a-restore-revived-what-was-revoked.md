@@ -13,3 +13,4 @@
 - **Fix.** A start tries to make the file. If it can, the folder counts as an early backup. The log of an upgraded node now lists all tokens in force.
 - **Test.** `TestAFolderFromBeforeTheUpgradeBringsBackNothingThatHadLeft`.
 - **Cost.** A note for each token. Whoever deletes `revocations` and adds a token while the node is off must add it again.
+- **Open.** A tester showed that this also voids what the owner adds to such a copy before its first start: `old_folder_voids_what_its_owner_has_just_made`. An edit by hand looks just like a revoked one. `token add` could leave a sign, which is not built. The fix stays, since a refusal that is logged harms less than a leak.
