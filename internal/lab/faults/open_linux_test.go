@@ -2,6 +2,9 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
+	"A copy from before the upgrade voids what is added to it before its first start": {
+		"old_folder_voids_what_its_owner_has_just_made",
+	},
 	"Mail can be unknown though the nodes know enough": {
 		"blackout_makes_an_old_loss_look_new",
 		"upgrade_old_friend_makes_waiting_mail_unknown",
