@@ -140,3 +140,18 @@ func TestACarriedLetterExpiresOnlyOnceItsCouriersHaveHadTheirSay(t *testing.T) {
 		})
 	}
 }
+
+// The ends are connected for minutes between the catch-up and the offer.
+func TestAPouchFromAfterABlindCatchUpTakesOneTrip(t *testing.T) {
+	knownissue.Expect(t, "A first message by courier takes two trips long after its destination's lost disk")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.each(w.CutPower, "clinic", "c1", "c2")
+	w.Wipe("clinic")
+	w.each(w.Start, "c1", "c2", "clinic")
+	w.Run(10 * time.Minute)
+	w.CutPower("clinic")
+	w.entrusts(byCourier("m1", 0))
+	w.each(w.CutPower, "home", "h1", "h2", "c1", "c2")
+	w.each(w.Start, "h1", "h2", "c1", "c2", "clinic")
+	w.reads(4*resumption, "m1")
+}

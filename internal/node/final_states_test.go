@@ -36,6 +36,8 @@ func TestLimitLostPlaceALetterOfAnEarlierBootGetsNoNewNumber(t *testing.T) {
 			w.Start("clinic")
 		}
 		if w.Snapshot("h1"); first {
+			w.wipeTogether("home") // so that m2 follows a catch-up in both cases
+			w.opens("home")
 			unsent()
 		}
 		w.loseAllAndWrite(0, "m1")

@@ -22,7 +22,9 @@ import (
 const dial, sealed = "\x31friend", "\x33friend"
 
 // listening starts a bind that answers packets with "friend" in them, as a link answers only those with a friend's key.
-func listening(t *testing.T) (address string) {
+func listening(t *testing.T) (address string) { return listeningBy(t, (*Bind).Serve) }
+
+func listeningBy(t *testing.T, serve func(*Bind, net.Listener) error) (address string) {
 	var b *Bind
 	b = NewBind(t.Context(), func(from link.Endpoint, packet []byte) {
 		if bytes.Contains(packet, []byte("friend")) {
@@ -34,7 +36,7 @@ func listening(t *testing.T) (address string) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	go b.serve(l) // so it sees silent connections at once, and in order
+	go serve(b, l)
 	return l.Addr().String()
 }
 
@@ -106,7 +108,7 @@ func TestNoRedirectIsFollowedAndNoUnknownCertificateTrusted(t *testing.T) {
 
 func TestStrangersAreFewAndShortAndKeepNoFriendOut(t *testing.T) {
 	t.Parallel()
-	address, early := listening(t), calling(t, nil)
+	address, early := listeningBy(t, (*Bind).serve), calling(t, nil) // so it sees silent connections at once, and in order
 	to := URL("ws://" + address)
 	early.echo(t, to, sealed+"1")
 	began := early.dialled[to].beganAt
@@ -129,6 +131,19 @@ func TestStrangersAreFewAndShortAndKeepNoFriendOut(t *testing.T) {
 	}
 	if early.echo(t, to, sealed+"3"); early.dialled[to].beganAt != began {
 		t.Error("a friend's connection was closed")
+	}
+}
+
+func TestAStrangerWhoSendsNothingIsCutOff(t *testing.T) {
+	t.Parallel()
+	conn, err := net.Dial("tcp", listening(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		t.Error(err)
 	}
 }
 

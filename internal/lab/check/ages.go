@@ -40,6 +40,9 @@ func (j *judge) checkAge(row int, read history.Read) {
 
 func ageSlack(keepers []life, first, last time.Duration) (older, younger time.Duration) {
 	for i := range keepers {
+		if !keepers[i].stepsBetween(dawn, last+1) {
+			continue
+		}
 		early, late := keepers[i].deadlineSlack(first, last, longestOff)
 		if older, younger = older+early, younger+late; early+late > 0 { // a friend that corrects it errs towards too young
 			younger += longestStart + last/drift

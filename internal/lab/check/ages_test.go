@@ -21,6 +21,12 @@ func TestAnAgeIsRightUnlessAClockWasSet(t *testing.T) {
 		"false_status: an end's clock":     func(r run) { r.step(0, 2, time.Hour); aged(r, 8) },
 		"false_status: it follows a step":  func(r run) { r.step(2, 0, time.Hour); aged(r, 3610) },
 		"false_status: more than the step": func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute); aged(r, 80) },
+		"false_status: a step after it": func(r run) {
+			r.outage(scenario.Kill, 0, 3, 9)
+			r.outage(scenario.Kill, 0, 20, 25)
+			r.step(21, 0, time.Minute)
+			aged(r, 70)
+		},
 		"ok: a step while its node is off": func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute); aged(r, 70) },
 	})
 }

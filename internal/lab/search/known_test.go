@@ -3,6 +3,7 @@ package search
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/internal/knownissue"
@@ -41,6 +42,20 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail across a slow or flooded link can be over 30 s late", 91000922, AtLinks},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},
 		{"Mail can be unknown though it left after every loss", 980007473, AtAll},
+		{"A carried message can be unknown though neither end lost a disk", 77001023, AtCouriers},
+		{"A carried message can be unknown though neither end lost a disk", 77001675, AtCouriers},
+		{"A carried message can be unknown though neither end lost a disk", 931000034, AtCouriers},
+		{"A failed message stays unconfirmed while its courier is away", 77002338, AtCouriers},
+		{"A failed message stays unconfirmed while its courier is away", 77002410, AtCouriers},
+		{"A restored node can wait for a friend that it never had", 617000195, AtFriends},
+		{"A restored node can wait for a friend that it never had", 617000481, AtFriends},
+		{"A restored node can wait for a friend that it never had", 618000177, AtFriends},
+		{"Mail waits if all of a node's friends stop writing just as it takes a letter", 77001145, AtCouriers},
+		{"Mail waits if all of a node's friends stop writing just as it takes a letter", 616000289, AtDisks},
+		{"Unread mail is not called delivered while no friend has room for it", 616000181, AtDisks},
+		{"Mail is late over a link whose round trip takes seconds", 5200836, AtAll},
+		{"Large letters on slow links can be over 30 s late", 5200268, AtAll},
+		{"Large letters on slow links can be over 30 s late", 5200968, AtAll},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			knownissue.Expect(t, c.issue)
@@ -48,5 +63,14 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 				t.Error(r)
 			}
 		})
+	}
+}
+
+func TestASeedWithANeedlessUnknownBreaksNothingElse(t *testing.T) {
+	r := NewTrial(980007473, AtAll).Run()
+	for _, p := range r.Problems {
+		if !strings.HasSuffix(p.What, "but no history of it was lost") || r.Report.Violations.FalseStatus > 1 {
+			t.Error(r)
+		}
 	}
 }

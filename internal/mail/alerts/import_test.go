@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
@@ -29,6 +30,22 @@ func importPassed(t *testing.T) *script {
 	return s
 }
 
+func (s *script) bodiesOnceFarIsBack() (bodies []string) {
+	s.present = "far"
+	s.outbox.Reachable(s.Now, "far", true)
+	for range 60 {
+		s.Wait(time.Second)
+		var letters []int
+		for _, item := range s.items() {
+			if letters, s.numbers = append(letters, len(s.numbers)), append(s.numbers, item.Number.Mark); item.Ask == letter.Take {
+				bodies = append(bodies, shortBody(item))
+			}
+		}
+		s.answer(letter.Report{Verdict: letter.Missing}, letters...)
+	}
+	return slices.Compact(bodies)
+}
+
 // The name lacks both letters, and would take whichever it is sent.
 func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
 	for restarts := range 2 {
@@ -36,21 +53,8 @@ func TestAnOldAlertThatWasPassedDoesNotArriveLast(t *testing.T) {
 		for range restarts {
 			s.restart()
 		}
-		s.present = "far"
-		s.outbox.Reachable(s.Now, "far", true)
-		var bodies []string
-		for range 60 {
-			s.Wait(time.Second)
-			var letters []int
-			for _, item := range s.items() {
-				if letters, s.numbers = append(letters, len(s.numbers)), append(s.numbers, item.Number.Mark); item.Ask == letter.Take {
-					bodies = append(bodies, shortBody(item))
-				}
-			}
-			s.answer(letter.Report{Verdict: letter.Missing}, letters...)
-		}
-		if !slices.Equal(slices.Compact(bodies), []string{"later"}) {
-			t.Errorf("after %d restarts it is sent %q", restarts, slices.Compact(bodies))
+		if bodies := s.bodiesOnceFarIsBack(); !slices.Equal(bodies, []string{"later"}) {
+			t.Errorf("after %d restarts it is sent %q", restarts, bodies)
 		}
 		s.Wait(time.Hour)
 		s.alertIs("old", "0 unsent, 0 pending, 0 delivered, 4 failed")
@@ -95,5 +99,12 @@ func TestLimitEarlierReleasesAnOldAlertsUnsentNamesAreUnconfirmedAfterALossUntil
 		if item.Ask == letter.Take {
 			t.Fatal("far is sent the alert")
 		}
+	}
+}
+
+func TestAnOldAlertReachesANameThatLacksWhatPassedIt(t *testing.T) {
+	knownissue.Expect(t, "An unfinished alert of 843aa44 can skip a name")
+	if bodies := importPassed(t).bodiesOnceFarIsBack(); len(bodies) == 0 || bodies[0] != "old" {
+		t.Errorf("it is sent %q", bodies)
 	}
 }

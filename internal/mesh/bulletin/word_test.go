@@ -3,6 +3,8 @@ package bulletin
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // blackout has a chain of an office, a router and a home start again at those times of day.
@@ -63,4 +65,29 @@ func TestABoardFromAnOutdatedFileIsUncheckedUntilItIsUpToDate(t *testing.T) {
 		pass(t, 0, home, 0, sender, 0)
 	}
 	expect(t, home, 0, "leave")
+}
+
+// Showing it is right in both pasts. Stating the sender's age as a fact is right in only one.
+func TestASendersStoppedClockFalsifiesNoAgeElsewhere(t *testing.T) {
+	knownissue.Expect(t, "A bulletin can seem younger than it is")
+	late := noon.Add(8 * time.Hour)
+	chain, _ := blackout(t, noon, late, late)
+	if page, _ := chain[2].Read(0, ""); len(page.Bulletins) > 0 && page.Bulletins[0].Age < 7*time.Hour {
+		t.Errorf("a home with a right clock calls a bulletin of 8 hours %s old", page.Bulletins[0].Age)
+	}
+}
+
+func TestARepeatAfterAPowerCutHasTheFirstCallsAge(t *testing.T) {
+	knownissue.Expect(t, "A bulletin can seem younger than it is")
+	offer := Offer{Body: []byte("leave"), Lifetime: time.Hour, Key: "k"}
+	sender, restarted, home := office(t, "office"), office(t, "office"), board("home")
+	send(t, sender, 0, offer)
+	meet(t, 0, sender, home)
+	const later = 30 * time.Minute
+	restarted.Send(later, noon.Add(later), offer) // it may refuse
+	first, _ := home.Read(later, "")
+	repeat, _ := restarted.Read(later, "")
+	if len(first.Bulletins) > 0 && len(repeat.Bulletins) > 0 && repeat.Bulletins[0].Age < later-time.Minute {
+		t.Errorf("one bulletin has the ages %s and %s", first.Bulletins[0].Age, repeat.Bulletins[0].Age)
+	}
 }
