@@ -43,7 +43,7 @@ func personCommands() *cobra.Command {
 		for _, p := range people {
 			err = errors.Join(err, say("%s\t%d", p.Name, p.Unread))
 			if p.InboxUsed >= 1 {
-				note("The inbox of %s is full, so new mail for her fails until she has read some.", p.Name)
+				note("The inbox of %s is full, so new mail for her waits at its sender until she has read some.", p.Name)
 			}
 		}
 		return err

@@ -57,16 +57,21 @@ func TestANameIsGivenAgainOnlyOnceAFriendHasTheRemoval(t *testing.T) {
 	})
 }
 
-// behindAFullTray has couriers bring the clinic a letter for a person who has no room, and then m2 for her or for the node.
+// behindAFullTray has couriers bring the clinic a letter for a person whose tray takes no more, and then m2 for her or for the node.
 func behindAFullTray(t *testing.T, seed uint64, second string) (w *towns, ids []string) {
 	w = twoTowns(t, seed, 2, 100_000)
 	w.adds(firstAna, nil)
-	for range 63 {
-		w.try("c1", mail.Offer{To: "clinic", Fields: mail.Fields{Person: "ana"}, Body: make([]byte, mail.MaxBody)})
-		w.Run(200 * ms)
-	}
-	w.within(resumption, "her tray to fill", func() bool { return w.Node("clinic").Tray(firstAna.Tray).Status(0).InboxUsed == 1 })
+	w.fillsTray(firstAna)
 	w.CutPower("clinic")
+	photo := byCourier("", mail.MaxBody)
+	photo.Person = "ana"
+	for photos := range slices.Chunk(slices.Repeat([]mail.Offer{photo}, 249-63), 4) { // 249 overdraw it all the way
+		ids := w.entrusts(photos...)
+		w.turnOf("clinic", 0)
+		w.Run(resumption)
+		w.turnOf("home", 0)
+		w.become(resumption, "delivered", ids...)
+	}
 	hers, next := byCourier("m1", 0), byCourier("m2", 0)
 	hers.Person, next.Person = "ana", second
 	ids = w.entrusts(hers, next)

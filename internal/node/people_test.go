@@ -17,7 +17,7 @@ func TestAPersonWhoNeverReadsHoldsUpNobody(t *testing.T) {
 		unread := func(p mail.Person) int { return net.Node("shelter").Tray(p.Tray).Status(0).Unread }
 		write := func(p mail.Person, size int) *sim.Answer {
 			answer := net.Send("home", mail.Offer{To: "shelter", Fields: mail.Fields{Person: p.Name}, Body: make([]byte, size)})
-			if net.Run(200 * ms); !answer.Done || answer.Err != nil {
+			if net.Run(200 * ms); !answer.Done || answer.Err != nil && (p != ana || unread(ana) < 63) {
 				t.Fatalf("the offer got %+v", answer)
 			}
 			return answer
@@ -41,7 +41,7 @@ func TestAPersonWhoNeverReadsHoldsUpNobody(t *testing.T) {
 		}
 		net.Do("home", func(n *node.Node, now time.Duration) {
 			for i, answer := range hers {
-				if o, err := n.Sent(now, answer.ID); (o.State == mail.Delivered) != (i < unread(ana)) || i >= 64 && o.Reason != mail.Expired {
+				if o, err := n.Sent(now, answer.ID); (o.State == mail.Delivered) != (i < unread(ana)) || (o.State == mail.Pending) != (63 <= i && i < 67) || (answer.Err != nil) != (i >= 67) {
 					t.Errorf("she has %d, and letter %d is %+v, %v", unread(ana), i, o, err)
 				}
 			}
@@ -50,8 +50,9 @@ func TestAPersonWhoNeverReadsHoldsUpNobody(t *testing.T) {
 			_, cursor, _ := n.Tray(ana.Tray).Inbox(now, "", 100)
 			readers.OfTray(n, ana.Tray).Ack(now, readers.Default, cursor, func(error) {})
 		})
+		net.Run(15 * time.Second)
 		write(ana, 10)
-		if net.Run(3 * time.Second); unread(ana) != 1 || unread(bob) != 2 {
+		if net.Run(3 * time.Second); unread(ana) != 5 || unread(bob) != 2 {
 			t.Errorf("after she has read, she has %d and he %d", unread(ana), unread(bob))
 		}
 	})

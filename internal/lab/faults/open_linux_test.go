@@ -13,10 +13,6 @@ var open = map[string][]string{
 		"upgrade_old_friend_makes_waiting_mail_unknown",
 		"ka8_cancelled_letter_ends_unknown",
 	},
-	"Mail for a full person fails at once": {
-		"kl45_accepted_mail_for_a_person_expires_at_once",
-		"full_inboxes_hold_up_a_neighbours_urgent_letter",
-	},
 	"A friend's bad disk stops or slows mail": {
 		"new_data_disk_keeps_the_service_from_starting",
 	},

@@ -100,6 +100,8 @@ func (*script) Tightest() field.Limit                         { return field.Lim
 func (s *script) Room() bool                                  { return !s.inboxFull }
 func (s *script) EraAge(now time.Duration) time.Duration      { return s.Log.Age(now) }
 
+func (s *script) Timing(time.Duration, uint32, time.Duration) letter.Timing { return letter.Counted }
+
 func (s *script) AtMost(now time.Duration, _ mark.Mark, reading time.Duration) time.Duration {
 	return s.Log.Clock(now) - reading
 }

@@ -16,13 +16,14 @@ func (h Hatch) AwaitedRoom(from identity.Name) func() bool {
 	if v == nil || !in.isFull(v) {
 		return nil
 	}
-	need, size, tray := maillog.Ordinary, mail.MaxBody, mail.OwnTray
+	need, size, tray, postmarked := maillog.Ordinary, mail.MaxBody, mail.OwnTray, false
 	if next := v.next(); next != nil {
+		_, postmarked = next.entry.postmark()
 		if size, tray = len(next.entry.content), in.sort(next.cameAt, next.entry); v.hurried(next) {
 			need = maillog.Urgent
 		}
 	}
 	return func() bool {
-		return in.roomFrom(in.sources[from], need == maillog.Urgent) && in.log.Room(need, size) && in.trayUsed(tray) < 1
+		return in.roomFrom(in.sources[from], need == maillog.Urgent) && in.log.Room(need, size) && in.takes(tray, postmarked)
 	}
 }

@@ -25,12 +25,14 @@ func readLikeness(r *wire.Reader) (l likeness) {
 
 // likenessOf is none for a letter with no hash of a key.
 func (t *ids) likenessOf(from identity.Name, e *entry) likeness {
-	if !e.tail().HasKey() {
+	trailer := e.tail().Unmarked()
+	if !trailer.HasKey() {
 		return likeness{}
 	}
 	hash := sha256.New()
 	hash.Write(wire.AppendBytes(binary.BigEndian.AppendUint64(nil, t.salt), from))
-	hash.Write(e.content)
+	hash.Write(e.body())
+	hash.Write([]byte(trailer))
 	return likeness(hash.Sum(nil))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -15,13 +16,15 @@ const (
 	trayBytes      = 4 << 20
 	leastTrayBytes = 32 << 10
 	allTraysBytes  = maxBytes / 2
+	// What was already on its way is taken up to this.
+	overdrawnBytes = 4 * trayBytes
 	// Toward trayBytes, each of her entries counts as its body and this, so that short ones cannot take the node's memory.
 	trayOverhead = 2 << 10
 	// A node that is short of room shows a tray as this full at most. Her page then frees what she has read, and warns of nothing.
 	mostPressure = 0.75
 )
 
-// shutAfter is how long a letter waits at a full tray, with all of its sender's later mail behind it.
+// shutAfter is how long a letter waits at a tray that does not take it, with all of its sender's later mail behind it.
 const shutAfter = 10 * time.Second
 
 type fill struct {
@@ -30,10 +33,24 @@ type fill struct {
 	shut           bool         // a letter has waited that long since it last changed
 }
 
+// charged is what counts toward trayBytes.
+func (f fill) charged() int { return f.bytes + f.entries*(trayOverhead-entryOverhead) }
+
 // trays counts the unread entries of all trays but the node's own.
 type trays struct {
-	fills    map[mail.Tray]fill
-	personal int // bytes
+	fills           map[mail.Tray]fill
+	personal        int // bytes
+	full, pastLeast int // how many have trayBytes, and leastTrayBytes
+}
+
+// tight reports whether some person has no room.
+func (t *trays) tight() bool { return t.full > 0 || t.personal >= allTraysBytes && t.pastLeast > 0 }
+
+func (t *trays) countFull(tray mail.Tray, sign int) {
+	if f := t.fills[tray]; tray.Personal() {
+		t.full += sign * int(wire.Bit(f.charged() >= trayBytes, 1))
+		t.pastLeast += sign * int(wire.Bit(f.bytes >= leastTrayBytes, 1))
+	}
 }
 
 // Adopt follows Open. For this opening, it moves the entries of each person who is not listed to the node's own mail.
@@ -56,6 +73,7 @@ func (t *trays) count(self identity.Name, v *verdict, sign int) {
 	if t.fills == nil {
 		t.fills = map[mail.Tray]fill{}
 	}
+	t.countFull(v.tray, -1)
 	f, bytes := t.fills[v.tray], sign*(int(v.size)+entryOverhead)
 	if f.entries, f.bytes, f.shut = f.entries+sign, f.bytes+bytes, false; sign > 0 {
 		f.newest[wire.Bit(v.from.name == self, own)] = v.Key
@@ -63,7 +81,7 @@ func (t *trays) count(self identity.Name, v *verdict, sign int) {
 	if t.fills[v.tray] = f; f.entries == 0 {
 		delete(t.fills, v.tray)
 	}
-	if v.tray.Personal() {
+	if t.countFull(v.tray, 1); v.tray.Personal() {
 		t.personal += bytes
 	}
 }
@@ -74,7 +92,7 @@ func (in *Inbox) trayUsed(tray mail.Tray) float64 {
 		return 0
 	}
 	f := in.trays.fills[tray]
-	used := float64(f.bytes+f.entries*(trayOverhead-entryOverhead)) / trayBytes
+	used := float64(f.charged()) / trayBytes
 	if in.trays.personal >= allTraysBytes {
 		used = float64(f.bytes) / leastTrayBytes
 	}
@@ -83,22 +101,60 @@ func (in *Inbox) trayUsed(tray mail.Tray) float64 {
 
 // sort chooses the tray of an entry whose age is that of the given time.
 func (in *Inbox) sort(now time.Duration, e *entry) mail.Tray {
-	if e.trailer == 0 {
-		return mail.OwnTray
-	}
-	return in.trayFor(now, e.fields(), e.age)
+	tray, _ := in.whose(now, e)
+	return tray
 }
 
-func (in *Inbox) trayFor(now time.Duration, f mail.Fields, age time.Duration) mail.Tray {
+// whose is sort, and reports whether the entry may be taken for that tray.
+func (in *Inbox) whose(now time.Duration, e *entry) (_ mail.Tray, sure bool) {
+	if e.trailer == 0 {
+		return mail.OwnTray, true
+	}
+	postmark, _ := e.postmark()
+	return in.trayFor(now, e.fields(), e.age, postmark)
+}
+
+// refuseInDoubt refuses a letter that is in turn if nobody can tell which holder of a name it is for.
+func (in *Inbox) refuseInDoubt(now time.Duration, s *source, h *held) (refused bool) {
+	_, sure := in.whose(h.cameAt, h.entry)
+	if !sure {
+		in.unkept = append(in.unkept, in.write(now, s, &record{number: h.number, tag: h.tag, oldest: h.oldest, refused: true, era: in.log.Era()}))
+	}
+	return !sure
+}
+
+func (e *entry) postmark() (letter.Postmark, bool) { return e.tail().Postmark() }
+
+func (in *Inbox) trayFor(now time.Duration, f mail.Fields, age time.Duration, postmark letter.Postmark) (_ mail.Tray, sure bool) {
 	switch {
 	case f.Person == mail.Porter && f.FromPerson == mail.Porter:
-		return mail.PorterTray
+		return mail.PorterTray, true
 	case f.Person != "" && in.TrayOf != nil:
-		return max(mail.MarkedTray, in.TrayOf(now, f.Person, age))
+		tray, sure := in.TrayOf(now, f.Person, age, postmark)
+		return max(mail.MarkedTray, tray), sure
 	case f.Person != "" || f.ReplyTo != "":
-		return mail.MarkedTray
+		return mail.MarkedTray, true
 	}
-	return mail.OwnTray
+	return mail.OwnTray, true
+}
+
+// fits reports whether an entry's tray takes it. A sender that postmarks its letters holds them back once it hears that she
+// is full. Those that had left by then cannot step aside, so they may overdraw her share.
+func (in *Inbox) fits(now time.Duration, e *entry) bool {
+	_, postmarked := e.postmark()
+	return in.takes(in.sort(now, e), postmarked)
+}
+
+func (in *Inbox) takes(tray mail.Tray, postmarked bool) bool {
+	return in.trayUsed(tray) < 1 || postmarked && tray != mail.PorterTray && in.trays.fills[tray].charged() < overdrawnBytes
+}
+
+// roomReport answers a sender that asks before a letter for a person leaves.
+func (in *Inbox) roomReport(now time.Duration, number mark.Mark, person string) letter.Report {
+	if in.RoomFor(now, mail.Fields{Person: person}) {
+		return letter.Report{Number: number, Verdict: letter.Room}
+	}
+	return letter.Report{Number: number, Verdict: letter.NoRoom}
 }
 
 // shutOut returns the letter that a sender should cancel, so that one person's full tray holds up no other mail.
@@ -109,16 +165,17 @@ func (in *Inbox) shutOut(now time.Duration, v *visit) mark.Mark {
 	h := v.next()
 	tray := in.sort(h.cameAt, h.entry)
 	f := in.trays.fills[tray]
-	if f.shut = f.shut || now >= h.cameAt+shutAfter; !f.shut || in.trayUsed(tray) < 1 {
+	if f.shut = f.shut || now >= h.cameAt+shutAfter; !f.shut || in.fits(h.cameAt, h.entry) {
 		return none
 	}
 	in.trays.fills[tray] = f
 	return h.number.Mark
 }
 
-// RoomFor reports whether a letter from the node itself has room in its tray.
+// RoomFor reports whether a new letter has room in its tray.
 func (in *Inbox) RoomFor(now time.Duration, f mail.Fields) bool {
-	return in.trayUsed(in.trayFor(now, f, 0)) < 1
+	tray, _ := in.trayFor(now, f, 0, letter.Postmark{})
+	return in.trayUsed(tray) < 1
 }
 
 // A Stamp stands for what a tray can show. The zero Stamp says nothing.

@@ -30,6 +30,7 @@ const (
 	kindType
 	kindReplyTo
 	kindChoice
+	kindPostmark
 
 	kindKeyHash = 0x7f // see [Trailer.WithKey]
 )
@@ -73,6 +74,14 @@ func (t Trailer) HasKey() (has bool) {
 
 // Personal reports whether the letter is for a person.
 func (t Trailer) Personal() bool { return t != "" && t[0] == kindPerson }
+
+// Person is for a trailer that this node has made.
+func (t Trailer) Person() string {
+	if !t.Personal() {
+		return ""
+	}
+	return string(t[2:][:t[1]])
+}
 
 // Fields leaves out each that fails its Check, as the sender may run any program.
 func (t Trailer) Fields() (f mail.Fields) {

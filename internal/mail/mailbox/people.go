@@ -22,8 +22,8 @@ func (b *Box) People() People { return People{b} }
 // A tenancy says who has a name. It stays when she has left, with the node's own tray.
 type tenancy struct {
 	mail.Person
-	since time.Duration // on the log's clock, if another had the name before
-	left  []mail.Tray   // of the latest who have had the name, and were removed
+	handover
+	left []mail.Tray // of the latest who have had the name, and were removed
 }
 
 // mostLeft keeps a tenancy's note small.
@@ -31,11 +31,14 @@ const mostLeft = 64
 
 func (t tenancy) note() []mail.Note {
 	data := wire.AppendMillis(binary.BigEndian.AppendUint64(nil, uint64(t.Tray)), t.since)
-	if data = append(data, t.Name...); len(t.left) > 0 {
+	if data = append(data, t.Name...); len(t.left) > 0 || t.since > 0 {
 		data = append(data, 0)
 	}
 	for _, tray := range t.left[max(0, len(t.left)-mostLeft):] {
 		data = binary.BigEndian.AppendUint64(data, uint64(tray))
+	}
+	if t.since > 0 {
+		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, uint64(t.date)), t.boot)
 	}
 	return []mail.Note{{Key: mail.PeopleNotes.Of(t.Name), Data: data}}
 }
@@ -45,6 +48,9 @@ func readTenancy(note mail.Note) (t tenancy) {
 	t.Tray, t.since = mail.Tray(r.Uint64()), wire.Millis(r)
 	name, left, _ := bytes.Cut(r.Rest(), []byte{0})
 	t.Name, t.Successor = string(name), t.since > 0
+	if at := len(left) - 12; at >= 0 && at%8 == 0 { // no list of trays has that length
+		t.date, t.boot, left = time.Duration(binary.BigEndian.Uint64(left[at:])), binary.BigEndian.Uint32(left[at+8:]), left[:at]
+	}
 	for ; len(left) >= 8; left = left[8:] {
 		t.left = append(t.left, mail.Tray(binary.BigEndian.Uint64(left)))
 	}
@@ -58,15 +64,6 @@ func (p People) under(now time.Duration, name string) (tenancy, error) {
 		return tenancy{}, err
 	}
 	return readTenancy(notes[0]), nil
-}
-
-// trayOf is [inbox.Config.TrayOf]. What was written before a name passed on is not for the one who has it now.
-func (p People) trayOf(now time.Duration, name string, age time.Duration) mail.Tray {
-	t, _ := p.under(now, name) // a store that cannot be read takes no letter either
-	if held := p.box.log.Clock(now) - t.since; t.Name != name || t.since > 0 && 0 <= held && held < age {
-		return mail.OwnTray
-	}
-	return t.Tray
 }
 
 // Find returns the person who has a name.
@@ -141,7 +138,7 @@ func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 		done(fmt.Errorf("%w: no friend has stored that the last %s has left, so wait until one is connected, or choose a different name", mail.ErrNotAdded, person.Name))
 	default:
 		p.box.passedOnAt = max(time.Millisecond, p.box.log.Clock(now))
-		p.box.ChangeNotes(now, nil, tenancy{person, p.box.passedOnAt, before.left}.note(), done)
+		p.box.ChangeNotes(now, nil, tenancy{person, handover{p.box.passedOnAt, p.box.log.TimeOfDay(), p.box.log.Boot()}, before.left}.note(), done)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 )
 
 const noDate = -40 * 365 * 24 * time.Hour
@@ -26,7 +27,7 @@ func TestAFriendTimesHowLongANameHasBeenAnothersThroughABlackout(t *testing.T) {
 		r.own.boot(r.own.Clone(), disk.Origin{})
 		r.run(time.Second)
 		for age, want := range map[time.Duration]mail.Tray{off - time.Minute: second.Tray, off + time.Minute: mail.OwnTray} {
-			if got := r.own.box.People().trayOf(r.now, "bed-4", age); got != want {
+			if got, sure := r.own.box.People().trayOf(r.now, "bed-4", age, letter.Postmark{}); got != want || !sure {
 				t.Errorf("%s: a letter of %s goes to tray %d, want %d", name, age, got, want)
 			}
 		}

@@ -22,8 +22,8 @@ const (
 // admitAuthor is admit, with the limits on one person. Failed letters count only against the node, which can abandon them.
 // The porter keeps its own limits.
 func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
-	if offer.To == o.name && offer.Person != "" && !o.Inbox.RoomFor(now, offer.Fields) {
-		return &mail.Busy{Cause: "the inbox of " + offer.Person + " is full", RetryAfter: retryWhenFull}
+	if err := o.admitToPerson(now, offer); err != nil {
+		return err
 	}
 	if offer.Author == 0 || offer.Author == mail.PorterTray {
 		return o.admit(now, offer)
@@ -106,7 +106,8 @@ func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayS
 	s.Unconfirmed += len(w.failed)
 }
 
-// cancelShutOut cancels the letters for a person whose tray has long been full, since all later mail waits behind them.
+// cancelShutOut cancels the letters for a person whose tray has long been full, if other mail waits behind them.
+// They have left, so they cannot step aside. It takes a node on 9ca07a8, or a tray that is overdrawn as far as it may be.
 func (q *queue) cancelShutOut(now time.Duration, first *message) {
 	if first == nil || first.unsettled == nil || first.chain != &q.open || !first.trailer.Personal() {
 		return
@@ -116,6 +117,9 @@ func (q *queue) cancelShutOut(now time.Duration, first *message) {
 		if m.trailer.Personal() && m.trailer.Fields().Person == person {
 			hers = append(hers, m)
 		}
+	}
+	if len(hers) == q.open.letters {
+		return
 	}
 	for _, m := range hers {
 		q.o.lapse(now, m)

@@ -15,11 +15,12 @@ func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
 		return maillog.NoText, nil
 	}
 	l := readLetter(wire.NewReader(record.Data[1:]))
-	m, i := o.byNumber[record.Mark], o.ledger.finals.of(record.Mark)
+	number := o.presentNumber(record.Mark, &l)
+	m, i := o.byNumber[number], o.ledger.finals.of(number)
 	switch {
 	case l.stored() == 0:
 		return maillog.NoText, nil
-	case o.ledger.lapses.of(record.Mark) >= 0:
+	case o.ledger.lapses.of(number) >= 0:
 	case i < 0 && m == nil:
 		return maillog.NoText, nil
 	case i < 0:

@@ -13,10 +13,10 @@ import (
 // This file is about records that turned up only after a later term had begun.
 
 // passedUnsent is for a letter that its destination has no verdict on, and will never take. It reports whether that is
-// because later ones went while it was missing, or because a lost term had higher numbers than this boot gave it.
+// because later ones went while it was missing or aside, or because a lost term had higher numbers than this boot gave it.
 func (o *Outbox) passedUnsent(m *message) bool {
 	keptIn, _ := o.log.Past.Late(m.number)
-	return (keptIn != 0 || m.asksFirst && m.refusal.None() && o.log.Fresh(m.number)) && !m.left
+	return (keptIn != 0 || m.standing == aside || m.asksFirst && m.refusal.None() && o.log.Fresh(m.number)) && !m.left
 }
 
 // raiseNumbers is for a destination whose last is of a lost term, and above letters that this boot has accepted. Those were

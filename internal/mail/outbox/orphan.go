@@ -49,6 +49,7 @@ func (o *Outbox) mayBeOutdated(now time.Duration, m *message, a *letter.Answer) 
 type Clocks interface {
 	EraAge(now time.Duration) time.Duration
 	AtMost(now time.Duration, made mark.Mark, reading time.Duration) time.Duration
+	Timing(now time.Duration, boot uint32, reading time.Duration) letter.Timing
 }
 
 // BlindBoots lists those that accepted letters which left without asking, and are not settled.

@@ -24,21 +24,31 @@ const (
 	inPlace   standing = iota
 	overtaken          // it stands for an alert's lost letter, which may have arrived, so it is only asked about
 	outrun             // its destination has said that it lacks it
+	aside              // it has never left, and waits for a person's room: see siding.go
 )
+
+// then returns the standing of a letter that has been given both.
+func (s standing) then(next standing) standing {
+	if s != inPlace && next != inPlace && max(s, next) == aside {
+		return min(s, next)
+	}
+	return max(s, next)
+}
 
 const standingCost = 3 + mark.MaxSize + maillog.RecordOverhead
 
-func readStanding(r *wire.Reader) standing { return min(standing(r.Byte()), outrun) }
+func readStanding(r *wire.Reader) standing { return min(standing(r.Byte()), aside) }
 
 // stand writes a standing down, as a destination that loses its last would take the letter out of order.
-func (o *Outbox) stand(now time.Duration, m *message, s standing) {
+func (o *Outbox) stand(now time.Duration, m *message, s standing) (note mark.Mark) {
 	if m.standing == inPlace {
 		m.cost, o.live = m.cost+standingCost, o.live+standingCost
 	}
-	if m.standing < s {
+	if m.standing.then(s) != m.standing {
 		m.standing = s
-		o.log.Append(now, append(encodeNote(kindStanding, m.number), byte(s)))
+		note = o.log.Append(now, append(encodeNote(kindStanding, m.number), byte(s))).Mark
 	}
+	return note
 }
 
 func (o *Outbox) wait(now time.Duration, m *message) {
@@ -52,7 +62,7 @@ func (m *message) tooLate(last mark.Mark) bool { return m.standing != inPlace ||
 // mayWait is for a letter that its destination lacks, and will never take. One from an old image is cancelled instead.
 func (o *Outbox) mayWait(m *message) bool {
 	keptIn, unplaced := o.log.Past.Late(m.number)
-	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.pending() && !m.decided()
+	return (keptIn != 0 && !unplaced || m.standing != inPlace) && m.pending() && !m.decided() && !m.isAside()
 }
 
 // The verdicts on so many letters take half a megabyte at their destination, and the sender keeps their numbers in memory.

@@ -25,7 +25,7 @@ func (p *parked) park(now time.Duration, q *queue) bool {
 	if !q.path.Silent() || q.parkAt == 0 {
 		q.parkAt = now + parkAfter
 	}
-	if now < q.parkAt || q.open.letters+q.stopped.letters+q.uncopied.letters > 0 || q.empty() {
+	if now < q.parkAt || q.open.letters+q.stopped.letters+q.uncopied.letters > 0 || q.empty() || !q.yard.empty() {
 		return false
 	}
 	q.parkAt = now + parkAfter

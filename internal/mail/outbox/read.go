@@ -228,6 +228,8 @@ func (m *message) waitingFor() string {
 	switch q := m.to.queue; {
 	case m.final != nil, m.lacks == lacksOutcome, m.lapse == nil && !m.cancelledBy.None():
 		return mail.ForCopies
+	case m.isAside():
+		return mail.ForRoom
 	case m.standing != inPlace && m.pending():
 		return mail.ForTurn
 	case !m.left && q.misses > 0:

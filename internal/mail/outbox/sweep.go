@@ -20,7 +20,7 @@ const (
 // sweep asks again about the first letters that the destination has acknowledged, and not answered.
 // Only open ones are sure to settle in order, so the others also take turns.
 func (q *queue) sweep(now time.Duration) {
-	asked := false
+	asked := q.sweepSidings(now)
 	for _, c := range [...]*chain{&q.open, &q.cancelled, &q.stopped, &q.uncopied} {
 		if c.swept = c.first; c.round == nil && c != &q.open {
 			c.round = c.first

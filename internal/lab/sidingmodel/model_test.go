@@ -1,0 +1,23 @@
+package sidingmodel
+
+import (
+	"flag"
+	"testing"
+
+	"harborline.example/voltmesh/internal/long"
+)
+
+var whole = flag.Bool("whole", false, "also check a lost disk together with a deadline, which takes gigabytes")
+
+func TestTheRulesHoldAndEachIsNeeded(t *testing.T) {
+	long.Test(t)
+	for _, r := range []run{
+		{losses: 1, lapses: *whole}, {lapses: true},
+		{without: onlyUnsent}, {without: lastFirst}, {without: joinSiding}, {without: passWhenSafe, losses: 1}, {without: stayInDoubt, losses: 1},
+	} {
+		states, broken := r.check()
+		if t.Logf("%+v: %d states. %s", r, states, broken); (broken == "") != (r.without == 0) {
+			t.Fail()
+		}
+	}
+}

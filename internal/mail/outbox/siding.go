@@ -1,0 +1,279 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// Letters for a person who has no room step aside, and the rest of her node's mail passes them. They come back under new
+// numbers, in their order. Meanwhile a few new ones may join them, and further offers are refused. So none of hers passes them.
+//
+// Only a letter that has never left steps aside, so no copy of it can be on its way. Her node takes the others past her
+// limit. To keep those few, each letter for a person asks for room first while anyone at that node is full.
+
+const (
+	// So much comes back from a siding at a time, or asks for room.
+	portionLetters = 256
+	portionBytes   = 128 << 10
+	// Offers to her are refused while so many wait.
+	mostAside = 4
+	// A sweep asks about so many sidings, in turn.
+	sweptSidings = 4 * sweepSize
+)
+
+// A siding has one person's letters that have stepped aside.
+type siding struct {
+	chain
+	person string
+	back   *message // the last that has come back
+}
+
+// A yard is a queue's sidings.
+type yard struct {
+	sidings []*siding
+	shunted mark.Mark // the last record by which a letter stepped aside or came back
+}
+
+func (y *yard) empty() bool {
+	return y == nil || !slices.ContainsFunc(y.sidings, func(s *siding) bool { return s.letters > 0 })
+}
+
+// of returns nil unless some of her letters are aside.
+func (y *yard) of(person string) *siding {
+	if y == nil {
+		return nil
+	}
+	if i := slices.IndexFunc(y.sidings, func(s *siding) bool { return s.person == person && s.letters > 0 }); i >= 0 {
+		return y.sidings[i]
+	}
+	return nil
+}
+
+func (m *message) person() string { return m.trailer.Person() }
+
+// isAside is false once the letter has failed.
+func (m *message) isAside() bool { return m.pending() && m.standing == aside }
+
+// admitToPerson refuses an offer to one who has no room. In a batch, that keeps out only later offers to her.
+func (o *Outbox) admitToPerson(now time.Duration, offer *mail.Offer) error {
+	if offer.Person == "" {
+		return nil
+	}
+	address, q := identity.Name(offer.Person+"@")+offer.To, o.queueOf(offer.To)
+	full := offer.To == o.name && !o.Inbox.RoomFor(now, offer.Fields)
+	if q != nil {
+		s := q.yard.of(offer.Person)
+		full = s != nil && s.letters >= mostAside
+	}
+	if !full && offer.Batch[address] == nil {
+		return nil
+	}
+	busy := &mail.Busy{Cause: "the inbox of " + string(address) + " is full", RetryAfter: retryWhenFull}
+	if offer.Batch != nil {
+		offer.Batch[address] = busy
+	}
+	return personFull{busy}
+}
+
+type personFull struct{ error }
+
+func (e personFull) Unwrap() error { return e.error }
+
+// asksForRoom reports whether an ask about a letter is for that alone.
+func (m *message) asksForRoom() bool { return !m.bound && m.pending() && m.postmarked() }
+
+// clearToBind reports whether the next letter need wait neither for word of room, nor for the records that let it pass
+// others. A lost disk would otherwise put those back in front of it.
+func (q *queue) clearToBind(now time.Duration, m *message) bool {
+	unsure := func(m *message) bool { return q.tight && !m.hasRoom && m.asksForRoom() }
+	if !unsure(m) {
+		return q.yard == nil || q.reached(q.yard.shunted, maillog.Safe)
+	}
+	for n, bytes := 0, 0; m != nil && n < portionLetters && bytes < portionBytes; m, n, bytes = m.after, n+1, bytes+m.size {
+		if m.asking == notAsking && unsure(m) {
+			q.o.ask(now, m)
+		}
+	}
+	return false
+}
+
+// hearRoom takes what an answer says of people's room, and leaves its other reports.
+func (q *queue) hearRoom(now time.Duration, a *letter.Answer, acked bool) {
+	if a.Tight && !q.tight {
+		q.unbindAll(now)
+	}
+	q.tight = a.Tight || q.tight && !acked
+	a.Reports = slices.DeleteFunc(a.Reports, func(report letter.Report) bool {
+		if report.Verdict != letter.Room && report.Verdict != letter.NoRoom {
+			return false
+		}
+		if m := q.o.byNumber[report.Number]; m != nil && m.to == q.to && m.pending() && m.postmarked() {
+			q.hearRoomFor(now, m, report.Verdict == letter.Room)
+		}
+		return true
+	})
+	if acked && !q.tight && q.yard != nil {
+		for _, s := range q.yard.sidings {
+			q.bringBack(now, s, portionLetters)
+		}
+	}
+}
+
+func (q *queue) hearRoomFor(now time.Duration, m *message, room bool) {
+	if m.asking == askAcked && !m.bound {
+		m.asking = notAsking
+	}
+	switch s := q.yard.of(m.person()); {
+	case s == nil && !room:
+		q.stepAside(now, m.person())
+	case s != nil && room:
+		q.bringBack(now, s, portionLetters)
+	}
+	m.hasRoom = true // unless it is aside by now, it must go
+}
+
+// stepAside takes her letters from the last one back, as far as it can. So wherever a crash cuts the notes off, all that
+// stay in line come before all that are aside.
+func (q *queue) stepAside(now time.Duration, person string) {
+	var hers []*message
+	var gone mark.Mark // a letter that has failed may still arrive
+	for m := q.cancelled.first; m != nil; m = m.after {
+		if m.left {
+			gone = mark.Max(gone, m.number)
+		}
+	}
+	for m := q.open.last; m != nil && !m.left && gone.Less(m.number) && q.o.log.Room(maillog.Small, 0); m = m.before {
+		if m.person() != person {
+			continue
+		}
+		if !m.postmarked() || m.passed() || q.o.placeInDoubt(m) {
+			break
+		}
+		hers = append(hers, m)
+		q.o.unbind(now, m) // first, or the next boot might take it to have left
+		q.shunt(q.o.stand(now, m, aside))
+	}
+	slices.Reverse(hers)
+	q.leaveLine(now, hers...)
+}
+
+// joinSiding follows the record of a new letter.
+func (q *queue) joinSiding(now time.Duration, m *message) {
+	if q.yard.of(m.person()) != nil && m.postmarked() {
+		q.o.log.Join()
+		q.shunt(q.o.stand(now, m, aside))
+		q.leaveLine(now, m)
+	}
+}
+
+// leaveLine takes letters that have their notes.
+func (q *queue) leaveLine(now time.Duration, hers ...*message) {
+	for _, m := range hers {
+		q.o.unlink(now, m)
+		q.release(m)
+		q.putAside(m)
+	}
+	if hers != nil { // the destination need keep no verdicts for their sake
+		q.to.letters = slices.DeleteFunc(q.to.letters, func(number mark.Mark) bool {
+			m := q.o.byNumber[number]
+			return m != nil && m.isAside()
+		})
+	}
+}
+
+// placeInDoubt reports whether the log may lack, or has lacked, records of what came after a letter. It cannot then come
+// back from a siding, since a later one of hers may have gone.
+func (o *Outbox) placeInDoubt(m *message) bool {
+	return o.mayHaveLeft(m) || o.log.Past.Spliced(m.number.Term)
+}
+
+func (q *queue) shunt(record mark.Mark) {
+	if q.yard == nil {
+		q.yard = &yard{}
+	}
+	q.yard.shunted = record
+}
+
+func (q *queue) putAside(m *message) {
+	s := q.yard.of(m.person())
+	if s == nil {
+		s = &siding{person: m.person()}
+		q.yard.sidings = append(q.yard.sidings, s)
+	}
+	s.push(m)
+}
+
+// ready reports whether a siding has letters, and none that has come back is still in line.
+func (q *queue) ready(s *siding) bool {
+	return s.first != nil && (s.back == nil || s.back.final != nil || s.back.chain != &q.open)
+}
+
+// bringBack gives new numbers to at most so many letters. The first may use the reserve, as nothing else frees their room.
+func (q *queue) bringBack(now time.Duration, s *siding, letters int) {
+	if !q.ready(s) || q.o.stopping {
+		return
+	}
+	o, need := q.o, maillog.Small
+	for bytes := 0; s.first != nil && letters > 0 && bytes < portionBytes && o.log.Room(need, s.first.cost); letters-- {
+		m := s.first
+		body := o.body(m)
+		if len(body)+len(m.trailer) != m.size { // the store has broken, and nothing more is written
+			return
+		}
+		m.trailer = o.timedTrailer(now, m, letter.Counted) // its new number hides which boot accepted it
+		o.renumber(now, m, body)
+		q.shunt(m.number)
+		m.hasRoom, s.back, bytes, need = true, m, bytes+m.size, maillog.Ordinary
+	}
+}
+
+// presentNumber is that of a letter's record, unless the letter has since come back from a siding.
+func (o *Outbox) presentNumber(number mark.Mark, l *letterRecord) mark.Mark {
+	if _, postmarked := l.trailer.Postmark(); postmarked {
+		if m := o.withKey(l.tag.Key()); m != nil && m.tag == l.tag {
+			return mark.Max(number, m.number)
+		}
+	}
+	return number
+}
+
+// tendSidings asks for more room as soon as a portion has arrived. A silent name cannot be asked, so couriers get her letters
+// one at a time, and each receipt says whether more may follow.
+func (q *queue) tendSidings(now time.Duration) {
+	if q.yard == nil {
+		return
+	}
+	q.yard.sidings = slices.DeleteFunc(q.yard.sidings, func(s *siding) bool { return s.first == nil })
+	for _, s := range q.yard.sidings {
+		switch {
+		case !q.ready(s):
+		case q.path.Silent() && q.o.carrier.Stage(s.first) != Plain:
+			q.bringBack(now, s, 1)
+		case s.back != nil:
+			s.back = nil
+			q.o.ask(now, s.first)
+		}
+	}
+}
+
+func (q *queue) sweepSidings(now time.Duration) (asked bool) {
+	if q.yard == nil {
+		return false
+	}
+	all := q.yard.sidings
+	n := min(len(all), sweptSidings)
+	for _, s := range all[:n] {
+		if m := s.first; q.ready(s) && (m.asking == notAsking || m.asking == askAcked) {
+			asked = true
+			q.o.ask(now, m)
+		}
+	}
+	q.yard.sidings = slices.Concat(all[n:], all[:n])
+	return asked
+}
