@@ -320,6 +320,24 @@ func TestARepeatIsNotRefusedForWantOfConversations(t *testing.T) {
 	}
 }
 
+func TestARepeatBeforeTheStartIsEnteredUnlessTheConversationsWereStopped(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "noted")))
+	f.outcomes["unanswered"] = mail.Outcome{State: mail.Pending}
+	b = Open(filepath.Join(t.TempDir(), "new"), f)
+	check(t, errors.Join(say(b, "noted"), say(b, "unanswered"), say(b, "unanswered")))
+	b = b.reopen()
+	check(t, b.Begin())
+	catchUp(t, b)
+	expect(t, b, "sent noted", "sent unanswered")
+
+	check(t, b.Erase())
+	b = b.reopen()
+	check(t, errors.Join(say(b, "unanswered"), b.Begin()))
+	catchUp(t, b)
+	expect(t, b)
+}
+
 func FuzzFile(f *testing.F) {
 	f.Add(`{"kind":"sent","id":"a","body":"eA==","at":"2027-01-01T00:00:00Z"}`+"\n"+`{"kind":"received","copied":"foreign"}`+"\n{", "3")
 	f.Fuzz(func(t *testing.T, text, offset string) {

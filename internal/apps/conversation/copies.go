@@ -156,6 +156,9 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 	if err := b.ready(); err != nil || !b.kept {
 		return nil, nil, cmp.Or(err, ErrNotKept)
 	}
+	if err := b.completeIfRoom(); err != nil { // a sweep would take the sign of a missed erasure
+		return nil, nil, err
+	}
 	keys, err := b.noteKeys()
 	if err != nil {
 		return nil, nil, err

@@ -13,6 +13,7 @@ import (
 )
 
 // erasedFileName holds the cursor up to which the inbox had been copied when the conversations were last erased.
+// It also tells conversations that were stopped from those that went with a disk.
 const erasedFileName = "conversations.erased"
 
 // Erase removes the conversations, and stops keeping them. It leaves the mailbox as it is, and copies none of them again.
@@ -62,8 +63,9 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 func (b *Book) erase() error {
 	b.ready() // one that cannot be read can still be erased
 	erasedTo := cmp.Or(b.inbox, b.passed, b.erasedTo)
+	needless := erasedTo == "" && !b.kept
 	save := func() error {
-		if erasedTo == "" {
+		if needless {
 			return nil
 		}
 		return folder.Save(b.erasedFile, erasedTo)

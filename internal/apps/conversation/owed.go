@@ -79,19 +79,36 @@ func (b *Book) eraseOwed() error {
 	return err
 }
 
-// Releases up to 9ca07a8 left no such word. There, the sign of an erasure in the other file is that it reaches past
-// all that this one has had.
+// Releases up to 9ca07a8 left no such word. There, the sign of an erasure in the other file is that it names a line
+// which this one still has, or reaches past all that this one has had of a run.
 
-// missed reports whether such an erasure would have taken a line, if the other file had had it as read.
-func (e *erasures) missed(l line, own, other *contents) bool {
-	if l.Kind != client.EntryReceived || l.Run == 0 || l.Apart || other.received[keyOf(l.With, l.ID)] {
-		return false
+// missed returns a test of whether such an erasure would have taken a line of f, if the other file had had it as read.
+func (e *erasures) missed(f file, own, other *contents) func(line) bool {
+	earlier, overtaken := map[string][]messageKey{}, map[messageKey]bool{}
+	f.scan(0, func(l line) bool {
+		if e.has(l) {
+			for _, key := range earlier[l.With] {
+				overtaken[key] = true
+			}
+			delete(earlier, l.With)
+		} else if l.Kind == client.EntryReceived {
+			earlier[l.With] = append(earlier[l.With], keyOf(l.With, l.ID))
+		}
+		return true
+	})
+	return func(l line) bool {
+		key := keyOf(l.With, l.ID)
+		if l.Kind != client.EntryReceived || other.received[key] {
+			return false
+		}
+		return overtaken[key] || l.Run != 0 && !l.Apart &&
+			slices.ContainsFunc(slices.Concat(e.extents[strandOf(l.Run, l.With)], e.extents[strandOf(l.Run, "")]), func(s span) bool { return s.To > own.spans[l.Run].To })
 	}
-	return slices.ContainsFunc(slices.Concat(e.extents[strandOf(l.Run, l.With)], e.extents[strandOf(l.Run, "")]), func(s span) bool { return s.To > own.spans[l.Run].To })
 }
 
 func (b *Book) eraseMissed(other *contents) error {
-	missed := func(l line) bool { return !b.isUnread(l) && b.erasures.missed(l, &b.contents, other) }
+	ifRead := b.erasures.missed(b.file, &b.contents, other)
+	missed := func(l line) bool { return !b.isUnread(l) && ifRead(l) }
 	found := false
 	if b.file.scan(0, func(l line) bool { found = missed(l); return !found }); !found {
 		return nil

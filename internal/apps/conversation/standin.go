@@ -119,7 +119,8 @@ func (b *Book) absorb() error {
 		return nil
 	}
 	if !theirs.namesInherited {
-		lines = slices.DeleteFunc(lines, func(l line) bool { return read[keyOf(l.With, l.ID)] && b.erasures.missed(l, &theirs, &b.contents) })
+		missed := b.erasures.missed(b.standIn.file, &theirs, &b.contents)
+		lines = slices.DeleteFunc(lines, func(l line) bool { return read[keyOf(l.With, l.ID)] && missed(l) })
 		if err := b.eraseMissed(&theirs); err != nil {
 			return err
 		}

@@ -3,11 +3,13 @@ package conversation
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -129,25 +131,48 @@ func TestNoCallPassesOverAStandInThatIsStillToBeEntered(t *testing.T) {
 }
 
 func TestAnEarlierReleasesErasureReachesTheFileThatItHadHidden(t *testing.T) {
+	eraseBesideAHiddenFile(t, 1, false)
+}
+
+func TestAnEarlierReleasesErasureReachesTheHiddenLinesOfAnEarlierBoot(t *testing.T) {
+	eraseBesideAHiddenFile(t, 3, true)
+}
+
+func TestAnEarlierReleasesErasureReachesAHiddenFileThatHasNoneOfItsLines(t *testing.T) {
+	knownissue.Expect(t, "The upgrade can bring back lines that 9ca07a8 hid and then failed to erase")
+	eraseBesideAHiddenFile(t, 3, false)
+}
+
+// The hidden file has run 1. If shared, both files have its last message.
+func eraseBesideAHiddenFile(t *testing.T, laterRun uint64, shared bool) {
 	for _, folders := range [][2]string{{folder.DataDir, ""}, {"", folder.DataDir}} {
 		dir, f := t.TempDir(), newFake()
 		hidden := Open(filepath.Join(dir, folders[0]), f)
-		f.arrive("read", "unread", "another's")
+		f.arrive("read", "unread", "another's", "last")
 		f.inbox[2].From = "c"
-		check(t, errors.Join(hidden.Begin(), hidden.copyInbox(), hidden.MarkRead("b", []string{"0"}), hidden.MarkRead("c", []string{"2"})))
+		check(t, errors.Join(hidden.Begin(), hidden.copyInbox(), hidden.MarkRead("b", []string{"0", "3"}), hidden.MarkRead("c", []string{"2"})))
 
 		f.arrive("later")
-		f.inbox = f.inbox[3:]
+		f.inbox[4].Place.Run = laterRun
+		if f.inbox = f.inbox[3:]; !shared {
+			f.inbox = f.inbox[1:]
+		}
 		used := Open(filepath.Join(dir, folders[1]), f)
-		check(t, errors.Join(used.Begin(), used.copyInbox(), used.MarkRead("b", []string{"3"}), used.Remove("b")))
+		check(t, errors.Join(used.Begin(), used.copyInbox(), used.MarkRead("b", []string{"3", "4"}), used.Remove("b")))
+		f.inbox = append(f.inbox, mail.Message{ID: "since", From: "b", Place: mail.Place{Run: laterRun, Number: 5}})
+		check(t, errors.Join(used.copyInbox(), used.MarkRead("b", []string{"since"})))
 		for _, b := range []*Book{hidden, used} {
 			check(t, b.file.replace(func(put func(line)) error {
 				return b.file.scan(0, func(l line) bool { l.Inherited = nil; put(l); return true })
 			}))
 		}
 
+		f.inbox = nil
 		b := openPlace(dir, folder.InFolder, f)
-		if catchUp(t, b); len(b.received) != 2 || b.received[keyOf("b", "0")] {
+		_, err := b.stepNotes() // this follower may be the first
+		check(t, err)
+		catchUp(t, b)
+		if !maps.Equal(b.received, map[messageKey]bool{keyOf("b", "1"): true, keyOf("c", "2"): true, keyOf("b", "since"): true}) {
 			t.Errorf("with %q hidden, it has %v", folders[0], readAll(t, b))
 		}
 	}

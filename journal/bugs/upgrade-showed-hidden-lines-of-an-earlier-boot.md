@@ -1,0 +1,19 @@
+# The upgrade showed hidden lines of an earlier boot
+
+**Found by** a tester (a model), in the storm with seed 7204. (P8)
+
+**How it showed.** A person removed a conversation on 9ca07a8, after a kill. Five of its older lines were back after the upgrade.
+
+**Cause.** 9ca07a8 picks one of two files for a person at each boot, and mail with no copy is enough to change its choice. A removal names only what the file in use has. [The first fix](conversations-were-hidden-in-the-stand-in.md) looked for an erasure that reaches past the hidden file's part of a run. But each boot has its own runs, and its test had only one.
+
+**Fix.** A file that still has an erased line was not in use at that erasure. So the read lines before it in the same conversation go too, unless the other file has kept them. The stand-in is now entered before any sweep, which would take that sign.
+
+**Test.** `TestAnEarlierReleasesErasureReachesTheHiddenLinesOfAnEarlierBoot`. On two real nodes, with `data.unmounted` written by hand to make 9ca07a8 change files, the line came back before the fix and not after it.
+
+**Cost.** None beyond the first fix's.
+
+## Still open
+
+Hidden lines come back if no line that the erasure names follows them in their file. That was seen on real nodes too, and `TestAnEarlierReleasesErasureReachesAHiddenFileThatHasNoneOfItsLines` is expected to fail.
+
+Counting any erasure in a run that a file lacks was rejected by reading. Runs are hashes and erasures have no time, so it would also take letters that came after the removal, which have no other copy. The lines' times could order the runs, but a wrong clock would then lose letters.
