@@ -22,6 +22,9 @@ const (
 	rangeSize     = 10000
 )
 
+// barred is the one port of those ranges that browsers refuse.
+const barred = 10080
+
 // ForLab returns a port that is free for both UDP and TCP, and the claim to it.
 func ForLab() (uint16, io.Closer, error) { return claim(firstForLabs) }
 
@@ -40,6 +43,9 @@ func ForTest() netip.AddrPort {
 
 func claim(first int) (_ uint16, c io.Closer, err error) {
 	for _, i := range rand.Perm(rangeSize) {
+		if first+i == barred {
+			continue
+		}
 		if c, err = net.ListenPacket("unixgram", fmt.Sprint("@voltmesh-port-", first+i)); err != nil {
 			continue
 		}
