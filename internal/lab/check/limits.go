@@ -49,7 +49,8 @@ func (j *judge) cameBack(row int, due time.Duration) bool {
 // destination had. It finds that out from the first answer of one that it had written to, and then catches up in doubt.
 func (j *judge) numberedTooLow(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
-	return slices.ContainsFunc(j.lostTerms(r.From, min(by, m.repeated)), func(own loss) bool {
+	restarted := !j.lives[r.From].off.UpThrough(m.offered, by)
+	return slices.ContainsFunc(j.lostTerms(r.From, min(by, m.repeated), restarted), func(own loss) bool {
 		return slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
 			o := &j.messages[other]
 			return j.s.Traffic[other].To == r.To && (o.answer == history.Accepted || o.unsure) && o.offered <= own.To
@@ -59,7 +60,8 @@ func (j *judge) numberedTooLow(row int, by time.Duration) bool {
 
 // lostTerms returns the losses, up to a time, in which a node that had caught up before lost its disk together with all of
 // its friends, after a clock there had been wrong, or while each went back to an image. Its next term may then be below its last.
-func (j *judge) lostTerms(node int, by time.Duration) (total []loss) {
+// Images and friends that forgot count only for a letter that has been through a restart. Others get new numbers.
+func (j *judge) lostTerms(node int, by time.Duration, restarted bool) (total []loss) {
 	losses := j.lives[node].losses
 	for _, own := range losses {
 		stepped := func(v int) bool { return j.lives[v].stepsBetween(dawn, min(by, own.caughtUp)) }
@@ -67,7 +69,7 @@ func (j *judge) lostTerms(node int, by time.Duration) (total []loss) {
 		if own.To <= by && losses[0].killed < own.killed && !slices.ContainsFunc(j.edges[node], kept) &&
 			(stepped(node) || slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool { return stepped(e.Friend) })) {
 			total = append(total, own)
-		} else if own.To <= by && (j.forgotTerm(node, own, min(by, own.caughtUp)) || j.imagesHideDoubt(node, own, by)) {
+		} else if restarted && own.To <= by && (j.forgotTerm(node, own, min(by, own.caughtUp)) || j.imagesHideDoubt(node, own, by)) {
 			total = append(total, own)
 		}
 	}

@@ -84,7 +84,7 @@ func TestAFailureWaitsForTheCatchUpThatAFriendsOldDiskBegins(t *testing.T) {
 
 // Node 0 has one friend. It loses its disk at 10 s and at 100 s, and writes after each.
 func TestOnlyAFriendsImageFromBeforeADoubtExcusesALowNumber(t *testing.T) {
-	fails := func(snapshot float64, doubt bool, putBack scenario.Action) func(run) {
+	fails := func(snapshot float64, doubt bool, putBack scenario.Action, restart float64) func(run) {
 		return func(r run) {
 			r.fault(snapshot, scenario.Snapshot, 1)
 			if r.loseDisk(scenario.Wipe, 0, 10); doubt {
@@ -93,14 +93,16 @@ func TestOnlyAFriendsImageFromBeforeADoubtExcusesALowNumber(t *testing.T) {
 			r.loseDisk(scenario.Wipe, 0, 100)
 			r.loseDisk(putBack, 1, 100)
 			r.send(60, 0, 2).deliver(61)
+			r.outage(scenario.Kill, 0, restart, restart+0.1)
 			r.send(150, 0, 2).state(151, history.Expired)
 		}
 	}
 	runCases(t, map[string]func(run){
-		"ok: the image hides it":                          fails(5, true, scenario.RollbackImage),
-		"false_status late_resume: the image is later":    fails(50, true, scenario.RollbackImage),
-		"false_status late_resume: there was no doubt":    fails(5, false, scenario.RollbackImage),
-		"false_status late_resume: the friend has a sign": fails(5, true, scenario.Rollback),
+		"false_status late_resume: no restart since":      fails(5, true, scenario.RollbackImage, 110),
+		"ok: the image hides it":                          fails(5, true, scenario.RollbackImage, 150.5),
+		"false_status late_resume: the image is later":    fails(50, true, scenario.RollbackImage, 150.5),
+		"false_status late_resume: there was no doubt":    fails(5, false, scenario.RollbackImage, 150.5),
+		"false_status late_resume: the friend has a sign": fails(5, true, scenario.Rollback, 150.5),
 	})
 }
 

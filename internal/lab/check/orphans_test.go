@@ -81,7 +81,7 @@ func TestUnknownForALetterThatComesBackAfterABlindCatchUp(t *testing.T) {
 }
 
 func TestAnEarlyFailureAfterAForgottenTerm(t *testing.T) {
-	with := func(fails bool, slow ...int) func(run) {
+	with := func(restart float64, fails bool, slow ...int) func(run) {
 		return func(r run) {
 			if fails {
 				r.outage(scenario.FailDisk, 1, 80, 99)
@@ -93,14 +93,16 @@ func TestAnEarlyFailureAfterAForgottenTerm(t *testing.T) {
 				r.s.Faults = append(r.s.Faults, scenario.Fault{At: sec(94), Action: scenario.StepClock, Target: node, Detail: scenario.Detail{Step: -sec(60)}})
 			}
 			r.send(90, 0, 2).deliver(91)
+			r.outage(scenario.Kill, 0, restart, restart+0.1)
 			r.send(100, 0, 2).deadline(20).state(101, history.Expired)
 		}
 	}
 	runCases(t, map[string]func(run){
-		"ok: all clocks have gone back":       with(true, 0, 1),
-		"false_status: only the node's has":   with(true, 0),
-		"false_status: only the friend's has": with(true, 1),
-		"false_status: the friend stored it":  with(false, 0, 1),
+		"ok: all clocks have gone back":       with(100.5, true, 0, 1),
+		"false_status: no restart since":      with(99.5, true, 0, 1),
+		"false_status: only the node's has":   with(100.5, true, 0),
+		"false_status: only the friend's has": with(100.5, true, 1),
+		"false_status: the friend stored it":  with(100.5, false, 0, 1),
 	})
 }
 
