@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -17,7 +18,8 @@ func TestAPersonWhoNeverReadsHoldsUpNobody(t *testing.T) {
 		unread := func(p mail.Person) int { return net.Node("shelter").Tray(p.Tray).Status(0).Unread }
 		write := func(p mail.Person, size int) *sim.Answer {
 			answer := net.Send("home", mail.Offer{To: "shelter", Fields: mail.Fields{Person: p.Name}, Body: make([]byte, size)})
-			if net.Run(200 * ms); !answer.Done || answer.Err != nil && (p != ana || unread(ana) < 63) {
+			net.Run(200 * ms)
+			if _, busy := errors.AsType[*mail.Busy](answer.Err); !answer.Done || answer.Err != nil && (!busy || p != ana || unread(ana) < 63) {
 				t.Fatalf("the offer got %+v", answer)
 			}
 			return answer

@@ -17,6 +17,8 @@ Every hunk that takes a line out of a test, judge, model or script was read. The
 | `TestTheLast100000AreRememberedInLittleMemory` | A catch-up may take 49 bytes an id, from 42. | Kept. The record grew by those 7. |
 | `TestOnlyAFriendThatStayedOnMendsAGuess` | It no longer forbids a sender to revive its bulletin. | See KL42 below. |
 | `TestTheOwnerGetsWhatAMissingPersonHadFreedOrSent` | It had kept her own words from the owner, and now demands them. | Kept. It trades her privacy for no loss. |
+| `TestAPersonWhoNeverReadsHoldsUpNobody` | Any error passed for the refusal of an offer to a full person. | Tightened to a 429. |
+| The outbox's `outcomes` | It takes the expected ids from the product. | Kept. `states_test.go` still works them out itself. |
 
 `TestLimitLostPlaceALetterOfAnEarlierBootGetsNoNewNumber` played pasts that a node can tell apart: in only one did the letter follow a catch-up. Now it does in both, and the test still passes.
 
@@ -24,6 +26,8 @@ Every hunk that takes a line out of a test, judge, model or script was read. The
 
 - **D5.** `unknown` has a new cause, with no loss at either end. The courier and the destination's friend can be one node, so one lost disk and a blackout are enough.
 - **BU4.** "Unmeasured time" now covers bulletins. An ended one can come back at a node whose own clock is right.
+- **Order.** Mail that waits for a person's room is passed by mail for other addresses at her node.
+- **Deadlines.** A letter for a name that has lately passed on can expire early. It could reach the wrong holder before.
 
 Two became stronger: "found it had lost" is gone, and `expired` waits for fewer couriers. Promise 8 is unchanged, but the waits for a give-up break its 30 s.
 
@@ -49,3 +53,18 @@ Two became stronger: "found it had lost" is gone, and `expired` waits for fewer 
 | [KL32](kb11-ack-into-a-pipe.md) | Stands. A refusal would break released programs, and keeping the message repeats it for good. | Yes, as `--exec` exists. |
 
 Six more seeds that fixers had only noted still fail, and are now expected failures: 77001145, 616000181, 616000289, 5200268, 5200836 and 5200968. Each got its entry by its shrunk faults, with no further trace.
+
+## Older excuses of the judge
+
+KC6, KC7, KC11 and KC12 were switched off together, for the search's pinned seeds and 1,700 new ones aimed at history, couriers, mail and disks. KC6, KC7's images and KC22 were off for 3,000 more, aimed at history.
+
+| Excuse | Result |
+|---|---|
+| KC6, and KC7's images | No seed needed them. **Taken back,** except for a letter whose sender has restarted, which is what stands of KL24. |
+| KC7's late failure | Needed by 660005619. |
+| KC11 | Needed by 7800467. |
+| KC12 | Needed by 931000223 of `--aim couriers`, and for `ask_first = false` by `TestSeedsWithADividedDirectory`. |
+| KC14 | Needed: 14 of 32 dice are late. |
+| KC22, an image and a second fault | No seed needed it. Kept, as `TestLimitImageAndFaultALetterExpiresIfNoDiskKnowsThatItWasRead` shows that the product does. Its other two parts were not tried. |
+
+Five seeds of `--aim limits` had `slow copies`, and were not traced: 931000087, 931000125, 931000186, 931000223 and 931000342. They are listed under slow links. 933000199 of `--aim couriers` is one more wait for an absent courier.
