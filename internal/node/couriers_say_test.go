@@ -84,6 +84,25 @@ func TestACouriersLostDiskMakesNothingUnknownIfAFriendOfTheDestinationStayedOn(t
 	})
 }
 
+func TestACouriersLostDiskMakesNoLaterLetterUnknown(t *testing.T) {
+	t.Parallel()
+	w := &towns{t: t, Network: settled(t, 1, cable("home", "h1", ms, 1000), cable("h1", "relay", ms, 1000), cable("relay", "c1", ms, 1000), cable("c1", "clinic", ms, 1000))}
+	w.become(resumption, "delivered", w.write(0, "m0")...)
+	w.each(w.Kill, "clinic", "c1")
+	w.Wipe("c1")
+	w.handsOver(w.accept(byCourier("m1", 0)).ID, "h1")
+	w.covered("h1")
+	w.each(w.Kill, "home", "h1", "relay")
+	w.Wipe("h1")
+	w.each(w.Start, "home", "h1", "relay")
+	w.opens("h1")
+	id := w.accept(dueIn(byCourier("m2", 0), 2*time.Minute)).ID
+	w.handsOver(id, "h1")
+	w.Run(3 * time.Minute)
+	w.each(w.Start, "clinic", "c1")
+	w.become(2*resumption, "expired", id)
+}
+
 func TestACancelLeavesTheRestWithACourierThatTakesNoNewMail(t *testing.T) {
 	for name, meanwhile := range map[string]func(w *towns, cancel func()){
 		"nothing":    func(_ *towns, cancel func()) { cancel() },

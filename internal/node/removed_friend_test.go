@@ -52,3 +52,41 @@ func comeBackToARemovedFriend(t *testing.T, off, backup bool) {
 		t.Errorf("it shows %v, %v", read, err)
 	}
 }
+
+func TestANodeDoesNotOpenOnTheCopyOfAFormerFriendThatWasNeverTold(t *testing.T) {
+	bothWays(t, "from a backup, with the later friend off", func(t *testing.T, backup bool) {
+		w := twoTowns(t, 1, 3, 10_000)
+		w.Remove("clinic", "c2")
+		w.Remove("c2", "clinic")
+		w.wipeTogether("clinic", "c1", "c2", "c3") // so c2 has never been a friend
+		w.opens("clinic")
+		w.covered("clinic")
+		w.Run(resumption)
+		w.Kill("c3") // its copy is older still
+		w.Run(resumption)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.covered("clinic")
+		w.Remove("c1", "clinic")
+		w.lose("c2", w.Remember)
+		w.lose("clinic", w.Remember)
+		w.reads(resumption, "m1")
+		w.covered("clinic")
+		if w.Kill("clinic"); backup {
+			w.Kill("c2")
+		}
+		w.Run(resumption)
+		if w.RestoreBackup("clinic", "c2"); !backup {
+			w.Wipe("clinic")
+		}
+		w.each(w.Start, "c3", "clinic")
+		if backup {
+			w.Run(2 * time.Minute)
+			w.waitsFor("clinic", "c1")
+			w.Start("c2")
+		}
+		w.opens("clinic")
+		if read, err := w.page(new(string)); err != nil || read != nil {
+			t.Errorf("it shows %v, %v", read, err)
+		}
+	})
+}

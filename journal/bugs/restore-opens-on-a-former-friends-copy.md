@@ -49,3 +49,20 @@ It also waited if only the friend had ended the friendship, and no other had com
 **Tests.** `TestANodeWithOldSettingsDoesNotOpenOnTheCopyOfAFriendThatItRemoved`, and the two scripts.
 
 **The search reports this wait,** since its owners never give such a friend up: 3 of 1,000 seeds aimed at friends. 617000481 and 618000177 did so before this change. In 617000195 the later friend has lost its disk too, so the only copy left is indeed old. The judge was not changed.
+
+## A former friend that was never told
+
+**Found by** a tester (a model): `untold_former_friend_undoes_a_cancel`. It is a regression from 9ca07a8, which erased such a copy.
+
+**Cause.** A friend that was off at the farewell, or that alone removed the card, says only that its copy has lapsed. Only a restore heeded that, and any other copy ended the wait, however old.
+
+**Fix.** A lapsed copy is doubted unless a friend with no such gap has come as far. A restored node then waits, as above. Any other catch-up listens 12 s for a later friend.
+
+**Tests.** `TestANodeDoesNotOpenOnTheCopyOfAFormerFriendThatWasNeverTold`, and the script's cases `off`, `onesided` and `third`. Both scripts of F64 still hold.
+
+**Cost.** Those 12 s, and the wait that the first try took out is back for restores. Of 500 seeds from 617000000, aimed at friends, 7 now fail, and 2 did before. The new ones are 617000354, 617000413, 617000419, 617000444 and 617000482.
+Only the first was shrunk. Its restored node never opens, as nobody gives the former friend up, and the judge calls its unread letter lost. The judge was not changed.
+
+**Left open.** The case `unheard`: an image, with the later friend off. The node sees an empty `data/` and one lapsed copy, as in `kl2_removed_card_erases_the_last_copy`. That one must open by itself on the copy, and this one must not.
+
+In the simulator, a later friend's call was also ignored when that friend had been retired once before, and its own list lacked that retirement. That has no test.

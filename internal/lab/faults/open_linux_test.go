@@ -13,6 +13,12 @@ var open = map[string][]string{
 		"upgrade_old_friend_makes_waiting_mail_unknown",
 		"ka8_cancelled_letter_ends_unknown",
 	},
+	"An image can undo a cancel that only a newer friend knows of": {
+		"untold_former_friend_undoes_a_cancel:unheard",
+	},
+	"Mail is late after a switch to a spare address that is far slower": {
+		"failover_to_a_far_spare_is_late",
+	},
 	"A friend's bad disk stops or slows mail": {
 		"new_data_disk_keeps_the_service_from_starting",
 	},

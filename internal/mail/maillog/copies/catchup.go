@@ -61,6 +61,7 @@ type catchUp struct {
 
 	callers     map[identity.Name]caller
 	listenUntil time.Duration // for callers or notices, or 0
+	listened    bool          // see Guard.doubtSettings
 	unmounted   bool          // see disk.Origin
 	absentEnd   mark.Mark     // likewise, or the zero mark
 	hasAbsent   bool          // it has found all that the absent disk has

@@ -23,7 +23,7 @@ func (g *Guard) noteParting(f *friend, m *keeper.Message) {
 }
 
 // mayBeOutdated reports whether that wait is for this friend's copy. If the node dropped it, its settings or some list must
-// know of that. If only the friend did, a restored node needs another that has had copies.
+// know of that. If only the friend did, a restored node needs another that has come as far.
 func (c *catchUp) mayBeOutdated(f *friend) bool {
 	switch {
 	case c.stage != asking || c.moved || !f.answered || f.excused():
@@ -31,18 +31,28 @@ func (c *catchUp) mayBeOutdated(f *friend) bool {
 	case c.left&f.bit != 0:
 		return (c.restored || !f.unlisted) && !f.highest.Less(c.parted[f.name])
 	}
-	return c.restored && f.outdated && !f.blank && !slices.ContainsFunc(c.roster.friends, func(o *friend) bool {
-		return o.answered && !o.blank && !o.outdated
+	return c.restored && c.restsOnLapsed(f)
+}
+
+// restsOnLapsed reports whether the friend's copy was kept across a removal, and is later than each that was not.
+func (c *catchUp) restsOnLapsed(f *friend) bool {
+	return f.answered && !f.excused() && f.outdated && !f.blank && !slices.ContainsFunc(c.roster.friends, func(o *friend) bool {
+		return o.answered && !o.blank && !o.outdated && !o.highest.Less(f.highest)
 	})
 }
 
 // doubtSettings makes a restore of a catch-up whose settings prove to be old, as they are on an image.
+// If they only may be, it listens for a later friend. It cannot wait for one, as a card may just have been absent for a moment.
 func (g *Guard) doubtSettings(now time.Duration) {
 	c := g.catchUp
 	unheard := g.roster.those(func(f *friend) bool { return !f.answered && !f.excused() })
-	if !c.restored && unheard == 0 && slices.ContainsFunc(g.roster.friends, c.mayBeOutdated) {
+	switch {
+	case c.restored || c.moved || unheard != 0:
+	case slices.ContainsFunc(g.roster.friends, c.mayBeOutdated):
 		g.state.Circumstances, g.disk.Restate = g.state.Circumstances|local.Restored, true
 		c.restored, c.listenUntil = true, now+hearCallersFor
 		c.Doubts("its settings may lack a newer friend")
+	case !c.listened && slices.ContainsFunc(g.roster.friends, c.restsOnLapsed):
+		c.listened, c.listenUntil = true, max(c.listenUntil, now+hearCallersFor)
 	}
 }
