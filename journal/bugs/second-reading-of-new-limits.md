@@ -54,6 +54,8 @@ Two became stronger: "found it had lost" is gone, and `expired` waits for fewer 
 
 Six more seeds that fixers had only noted still fail, and are now expected failures: 77001145, 616000181, 616000289, 5200268, 5200836 and 5200968. Each got its entry by its shrunk faults, with no further trace.
 
+The wait for a give-up was widened during this reading, so that 7 of 500 seeds meet it. The five new ones are listed too. Each shrinks to a restore and a removed card. None was played on with a give-up, so the `loss` of 617000354 is only reasoned to be a wait.
+
 ## Older excuses of the judge
 
 KC6, KC7, KC11 and KC12 were switched off together, for the search's pinned seeds and 1,700 new ones aimed at history, couriers, mail and disks. KC6, KC7's images and KC22 were off for 3,000 more, aimed at history.
