@@ -5,4 +5,5 @@
 - **Cause.** The command looked for forwards in its own folder.
 - **Fix.** The node says so, with `forward` in the page.
 - **Test.** `TestSkippingForAForwardTakesOnlyTheRefusedMessage`. It replaces the test that demanded a refusal while the settings have a mistake: just one message must be skipped then too.
-- **Cost.** Against a node of 9ca07a8 the command skips all, as that release's did.
+- **Wrong guess.** The first fix skipped all at a node of 9ca07a8, as a second reader showed: `upgrade_skip_takes_all_of_a_forwards_mail`. Such a node is reached only from its own folder, so there the command still reads the settings.
+- **Cost.** One more field.

@@ -2,9 +2,6 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
-	"Skipping a message for a forward skips all on a node of 9ca07a8": {
-		"upgrade_skip_takes_all_of_a_forwards_mail",
-	},
 	"A copy from before the upgrade voids what is added to it before its first start": {
 		"old_folder_voids_what_its_owner_has_just_made",
 	},

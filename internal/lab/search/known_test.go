@@ -8,16 +8,27 @@ import (
 
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/long"
 )
 
 // Other tests play these seeds too, and hold them to everything but `slow copies`.
-var slowNetworkSeeds = []uint64{430, 691, 227289, 234952, 2037451}
+var slowNetworkSeeds = []uint64{691, 234952, 2037451}
 
 func fails(r Result) bool { return len(r.Problems) > 0 }
 
 // onlySlow reports whether a result is of one of those seeds, and no worse than is known.
 func onlySlow(r Result, seeds []uint64) bool {
 	return fails(r) && r.Problems[0].Harm == report.Slow && slices.Contains(seeds, r.Seed)
+}
+
+func TestLargeLettersAreOnTimeInSomeSlowNetworks(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, seed := range []uint64{430, 227289} {
+		if r := networkTrial(seed).Run(); fails(r) {
+			t.Error(r)
+		}
+	}
 }
 
 func TestLargeLettersAreOnTime(t *testing.T) {

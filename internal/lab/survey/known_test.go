@@ -20,12 +20,10 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		calm  bool
 	}{
 		"a flood after a split":                  {late, 77002, 100, false},
-		"a flood fills a ring of thin bridges":   {late, 90, 100, false},
 		"a town returns behind a thin bridge":    {late, 61002, 300, false},
 		"a thousand large letters fail at once":  {late, 62, 100, false},
 		"pieces of failed letters still cross":   {late, 43071, 100, false},
 		"stranded mail passes full bridges":      {late, 43000, 100, false},
-		"a far town has the last of a backlog":   {late, 43007, 100, false},
 		"copies share a leaf's thin link":        {late, 43037, 100, false},
 		"the other side of a ring has room":      {late, 43039, 100, false},
 		"a crowd is judged by too small a share": {refused, 121, 100, true},
@@ -71,6 +69,20 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if r := p.Play(1); !r.Passed() {
+				t.Errorf("%s\n%+v", p, r.Problems)
+			}
+		})
+	}
+}
+
+func TestBacklogsCrossThinBridgesInTime(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for name, seed := range map[string]uint64{"a flood fills a ring of them": 90, "a far town has the last": 43007} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := NewPlan(seed, 100)
 			if r := p.Play(1); !r.Passed() {
 				t.Errorf("%s\n%+v", p, r.Problems)
 			}
