@@ -33,6 +33,9 @@ func (p People) trayOf(now time.Duration, name string, age time.Duration, postma
 func (p People) writtenAfter(now time.Duration, h handover, age time.Duration, postmark letter.Postmark) (after, sure bool) {
 	log := p.box.log
 	held := log.Clock(now) - h.since
+	if today := log.TimeOfDay(); h.boot == 0 && today > held { // a clock that is wrong since a restart has moved both alike
+		h.date = today - held
+	}
 	byAge, byDate, dated := held-age, postmark.Date-h.date, postmark.Date != 0 && h.date != 0
 	switch timing := max(postmark.Timing, p.box.clocks.Timing(now, h.boot, h.since)); {
 	case timing == letter.Counted, timing == letter.Witnessed && byAge.Abs() > witnessedError(max(held, age)):

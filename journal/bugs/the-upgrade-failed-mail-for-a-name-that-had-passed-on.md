@@ -1,0 +1,8 @@
+# The upgrade failed mail for a name that had passed on
+
+- **Found by** two testers: `upgrade_fails_mail_for_a_name_that_has_passed_on`, `upgrade_refuses_mail_for_a_name_that_passed_on`. [A fix](wrong-holder-under-a-wrong-clock.md) had caused it.
+- **How it showed.** With right clocks, a letter for the new holder expired at once if it came by courier or across a restart.
+- **Cause.** Such a letter needs the handover's date, and 9ca07a8 noted none.
+- **Fix.** That date is reckoned back from today's, by the handover's age.
+- **Test.** The two scripts.
+- **Cost.** If the node started with a wrong clock that was set right later, the date has the age's error. The letter then goes as it did on 9ca07a8.
