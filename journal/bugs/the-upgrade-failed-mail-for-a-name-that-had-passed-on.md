@@ -6,3 +6,4 @@
 - **Fix.** That date is reckoned back from today's, by the handover's age.
 - **Test.** The two scripts.
 - **Cost.** If the node started with a wrong clock that was set right later, the date has the age's error. The letter then goes as it did on 9ca07a8.
+- **Open.** A sender on 9ca07a8 gives no date, so its waiting letter expires after a restart that no friend has timed: `blackout_fails_an_old_senders_mail_for_a_new_holder`. To believe its age would let a wrong clock give it to the wrong person.

@@ -16,4 +16,4 @@ Refusing after every untimed restart was rejected: with right clocks, each black
 **Cost.** For 7 days after a name passes on, such a letter can fail before its deadline. Couriers count as untimed, so carried mail for that name needs a date at both ends.
 
 **What is left.** Two errors that agree look like none: a date that was already wrong at the writing or the handover, and a restart that shifts the age as far.
-A sender on 9ca07a8 has no postmark, so its age is believed. A clock that jumps over 7 days forward is believed if the letter has no date.
+A sender on 9ca07a8 has no postmark, so its age is believed if the handover's was timed. A clock that jumps over 7 days forward is believed if the letter has no date.

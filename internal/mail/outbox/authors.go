@@ -106,7 +106,7 @@ func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayS
 	s.Unconfirmed += len(w.failed)
 }
 
-// cancelShutOut cancels the letters for a person whose tray has long been full, if other mail waits behind them.
+// cancelShutOut cancels the letters for a person whose tray has long been full, if they hold up other mail or keep it out.
 // They have left, so they cannot step aside. It takes a node on 9ca07a8, or a tray that is overdrawn as far as it may be.
 func (q *queue) cancelShutOut(now time.Duration, first *message) {
 	if first == nil || first.unsettled == nil || first.chain != &q.open || !first.trailer.Personal() {
@@ -118,7 +118,7 @@ func (q *queue) cancelShutOut(now time.Duration, first *message) {
 			hers = append(hers, m)
 		}
 	}
-	if len(hers) == q.open.letters {
+	if len(hers) == q.open.letters && q.letters < maxLettersToFull && !q.o.hogs(q) {
 		return
 	}
 	for _, m := range hers {
