@@ -40,6 +40,8 @@ func (p People) writtenAfter(now time.Duration, h handover, age time.Duration, p
 	switch timing := max(postmark.Timing, p.box.clocks.Timing(now, h.boot, h.since)); {
 	case timing == letter.Counted, timing == letter.Witnessed && byAge.Abs() > witnessedError(max(held, age)):
 		return byAge >= 0, true
+	case h.boot == 0 && postmark == (letter.Postmark{}): // 9ca07a8 left only the ages, and its upgrade must fail no mail
+		return byAge >= 0, true
 	case postmark.Timing == letter.Counted && age <= p.heldAtLeast(now, h):
 		return true, true
 	case byAge > mail.MaxDeadline && !(dated && -mail.MaxDeadline < byDate && byDate < 0): // doubt must end, whatever the dates are
