@@ -17,15 +17,10 @@ import (
 
 func TestAnOfferThatWaitedForACatchUpFallsWithItsToken(t *testing.T) {
 	t.Parallel()
-	members, image := line(t, 2), t.TempDir()
+	members := line(t, 2)
 	m, friend := members[0], members[1]
-	_, old := m.access()
 	thief := m.api
-	m.kill()
-	check(t, os.CopyFS(image, os.DirFS(m.dir)))
-	m.edit(folder.TokenFile, old, folder.NewToken())
-	m.rereadToken()
-	m.start()
+	image, old := m.replaceToken()
 	m.do("send", friend.name, "before", "--wait")
 	m.kill()
 	ctx, stop := context.WithCancel(t.Context())

@@ -130,13 +130,7 @@ func TestATokenThatTheNodeWroteStaysReplacedToo(t *testing.T) {
 	members := line(t, 2)
 	m, friend := members[0], members[1]
 	for range 2 {
-		_, old := m.access()
-		image := t.TempDir()
-		m.kill()
-		check(t, os.CopyFS(image, os.DirFS(m.dir)))
-		m.edit(folder.TokenFile, old, folder.NewToken())
-		m.rereadToken()
-		m.start()
+		image, old := m.replaceToken()
 		m.do("send", friend.name, "all before this has its copy", "--wait")
 		m.kill()
 		m.runFrom(image)
@@ -144,6 +138,18 @@ func TestATokenThatTheNodeWroteStaysReplacedToo(t *testing.T) {
 		m.rereadToken()
 		friend.do("send", m.name, "hello", "--wait")
 	}
+}
+
+// replaceToken restarts the node with a new owner's token. It returns a copy of the folder that has the old one.
+func (m *member) replaceToken() (image, old string) {
+	_, old = m.access()
+	image = m.t.TempDir()
+	m.kill()
+	check(m.t, os.CopyFS(image, os.DirFS(m.dir)))
+	m.edit(folder.TokenFile, old, folder.NewToken())
+	m.rereadToken()
+	m.start()
+	return image, old
 }
 
 // rereadToken follows a change of the owner's token.

@@ -77,10 +77,11 @@ func (r *Register) Load(text string) {
 func (r *Register) BeginLate(savable bool) {
 	r.change(func() {
 		r.entries[unlisted] = entry{1, nowhere}
+		if !savable {
+			return
+		}
 		for pass := range r.present {
-			if savable {
-				r.entries[pass] = entry{r.entries[pass].turns, RestoredEarly}
-			}
+			r.entries[pass] = entry{r.entries[pass].turns, RestoredEarly}
 		}
 	})
 }

@@ -108,11 +108,9 @@ func (s *server) readSubscription(r *http.Request, given *bookmarks) (sub *subsc
 	if closed != nil && (sub.once || sub.topics[0] == nil || !passes(closed)) {
 		return nil, closed
 	}
-	for _, t := range sub.topics { // once the answer has begun, a refusal would look like no mail
-		if t != nil && sub.once {
-			if _, _, err := t.read(""); err != nil {
-				return nil, err
-			}
+	if bulletins := sub.topics[0]; bulletins != nil && sub.once { // once the answer has begun, a refusal would look like none
+		if _, _, err := bulletins.read(""); err != nil {
+			return nil, err
 		}
 	}
 	err = sub.beginAt(r.Form.Get("since"))

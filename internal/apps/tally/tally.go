@@ -43,10 +43,13 @@ type reply struct {
 	turn     mark.Mark
 }
 
+// withoutCapitals has the small letters that a change of case leaves apart.
+var withoutCapitals = strings.NewReplacer("i\u0307", "i", "ß", "ss")
+
 // caseless is the same for a text in any letter case. The language is not known, so that goes for the Turkish i too.
 // The tables of x/text's cases are too large for a router.
 func caseless(text string) string {
-	return strings.NewReplacer("i\u0307", "i", "ß", "ss").Replace(strings.ToLower(strings.ToUpper(norm.NFD.String(text))))
+	return withoutCapitals.Replace(strings.ToLower(strings.ToUpper(norm.NFD.String(text))))
 }
 
 func choiceOf(q *mail.Alert, text string) int {
