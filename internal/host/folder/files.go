@@ -177,6 +177,9 @@ func MakeDir(dir string) error {
 
 // makeOwnersDir gives a new folder to the owner of the one that it is in, as Save does a file.
 func makeOwnersDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	err := MakeDir(dir)
 	if parent, unknown := os.Stat(filepath.Dir(dir)); err == nil && unknown == nil && os.Geteuid() == 0 {
 		uid, gid := ownerOf(parent)
