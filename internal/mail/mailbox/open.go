@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/alerts"
 	"harborline.example/voltmesh/internal/mail/annex"
 	"harborline.example/voltmesh/internal/mail/courier"
+	"harborline.example/voltmesh/internal/mail/handover"
 	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/outbox"
@@ -16,6 +17,7 @@ import (
 // A loading is the log's users before they have had all its records. That may take many calls, and the box stays closed.
 type loading struct {
 	clocks   *witness.Clocks
+	runs     *handover.Runs
 	inbox    *inbox.Inbox
 	outbox   *outbox.Outbox
 	alerts   *alerts.Sender
@@ -27,8 +29,9 @@ type loading struct {
 
 func (b *Box) load() *loading {
 	b.log.BeginReplay()
-	l := &loading{clocks: witness.New(b.log)}
+	l := &loading{clocks: witness.New(b.log), runs: &handover.Runs{Log: b.log}}
 	b.log.Use(l.clocks)
+	b.log.Use(l.runs)
 	l.inbox = inbox.New(inbox.Config{Name: b.self.Certificate.Name, Office: b.office, EraAge: l.clocks.EraAge, ClockStart: b.clockStart, TrayOf: b.People().trayOf, Memory: b.memory / 2, Counts: &b.counts}, b.log)
 	l.outbox = outbox.New(outbox.Config{Self: b.self, Office: b.office, Escorts: b.escorts, Wake: b.wake, Serial: b.serial, Inbox: l.inbox, Clocks: l.clocks, FriendEra: b.keeper.Era, Unasked: b.unasked, HasNotices: b.hasNotices, Memory: b.memory / 2, Counts: &b.counts}, b.log)
 	l.alerts = alerts.New(alerts.Config{Name: b.self.Certificate.Name, Office: b.office, Outbox: l.outbox}, b.log)
@@ -40,6 +43,7 @@ func (b *Box) load() *loading {
 func (l *loading) replay(record maillog.Record) {
 	l.archive.Replay(record)
 	l.clocks.Replay(record)
+	l.runs.Replay(record)
 	l.inbox.Replay(record)
 	l.outbox.Replay(record)
 	l.alerts.Replay(record)
@@ -68,7 +72,7 @@ func (b *Box) open(now time.Duration) {
 	l := b.loading
 	b.log.EndReplay()
 	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex, b.couriers = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex, l.couriers
-	b.outbox.SlowestLink = b.slowestLink
+	b.runs, b.outbox.SlowestLink = l.runs, b.slowestLink
 	b.log.Discount(b.clocks.Jump(now, b.log.Off()) - b.clocks.Lag(now, b.log.SetBy()))
 	own := ownDesk{b.outbox, b, mail.OwnTray}
 	b.desk = own

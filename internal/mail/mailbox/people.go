@@ -22,7 +22,7 @@ func (b *Box) People() People { return People{b} }
 // A tenancy says who has a name. It stays when she has left, with the node's own tray.
 type tenancy struct {
 	mail.Person
-	handover
+	passing
 	left []mail.Tray // of the latest who have had the name, and were removed
 }
 
@@ -138,7 +138,7 @@ func (p People) Add(now time.Duration, person mail.Person, done func(error)) {
 		done(fmt.Errorf("%w: no friend has stored that the last %s has left, so wait until one is connected, or choose a different name", mail.ErrNotAdded, person.Name))
 	default:
 		p.box.passedOnAt = max(time.Millisecond, p.box.log.Clock(now))
-		p.box.ChangeNotes(now, nil, tenancy{person, handover{p.box.passedOnAt, p.box.log.TimeOfDay(), p.box.log.Boot()}, before.left}.note(), done)
+		p.box.ChangeNotes(now, nil, tenancy{person, passing{p.box.passedOnAt, p.box.log.TimeOfDay(), p.box.log.Boot()}, before.left}.note(), done)
 	}
 }
 

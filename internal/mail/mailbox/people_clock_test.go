@@ -33,3 +33,26 @@ func TestAFriendTimesHowLongANameHasBeenAnothersThroughABlackout(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeSpentRunningVouchesForAHandoverThroughABlackoutOfAll(t *testing.T) {
+	const ran, off = time.Hour, 10 * time.Minute
+	for _, step := range []time.Duration{0, -off, 30 * 24 * time.Hour, noDate} {
+		r := newRig(t)
+		first, second, people := mail.Person{Name: "bed-4", Tray: 1 << 20}, mail.Person{Name: "bed-4", Tray: 2 << 20}, r.own.box.People()
+		people.Add(r.now, first, func(error) {})
+		people.Remove(r.now, first, nil, func(error) {})
+		r.run(time.Second)
+		people.Add(r.now, second, func(error) {})
+		r.run(ran)
+		r.now, r.own.step = r.now+off, step
+		r.pal.boot(r.pal.Clone(), disk.Origin{})
+		r.own.boot(r.own.Clone(), disk.Origin{})
+		r.run(time.Minute)
+		if got, sure := r.own.box.People().trayOf(r.now, "bed-4", 2*off, letter.Postmark{}); got != second.Tray || !sure {
+			t.Errorf("after a step of %s, her letter from 9ca07a8 goes to tray %d: %t", step, got, sure)
+		}
+		if got, sure := r.own.box.People().trayOf(r.now, "bed-4", 2*ran, letter.Postmark{}); got == second.Tray && sure {
+			t.Errorf("after a step of %s, she gets an undated letter for the last holder", step)
+		}
+	}
+}
