@@ -80,7 +80,7 @@ func (w *towns) refusesMailForAna() {
 func TestMailForAFullPersonWaitsAndHerNeighboursPasses(t *testing.T) {
 	t.Parallel()
 	for _, end := range []identity.Name{"home", "clinic"} {
-		for _, loss := range []string{"a restart", "a lost disk", "an old disk", "an image"} {
+		for _, loss := range []string{"a restart", "a lost disk", "an old disk", "an image", "a restore"} {
 			t.Log(loss, " at ", end)
 			w := withAFullPerson(t, 1)
 			w.Kill("clinic") // so that all are accepted
@@ -93,7 +93,9 @@ func TestMailForAFullPersonWaitsAndHerNeighboursPasses(t *testing.T) {
 			w.Snapshot(end)
 			w.become(resumption, "delivered", his...)
 			w.refusesMailForAna()
-			w.lose(end, w.lossesOfHome()[loss])
+			losses := w.lossesOfHome()
+			losses["a restore"] = w.restores
+			w.lose(end, losses[loss])
 			his = append(his, w.accept(forPerson("bob", "b", 0)).ID)
 			w.getsJust(nextBed, his...)
 			w.become(0, "pending", hers...)
@@ -241,5 +243,107 @@ func TestEachAddressGetsItsMailOnceAndInOrderWhileTraysFillAndDisksAreLost(t *te
 				}
 			}
 		})
+	}
+}
+
+func (w *towns) restores(name identity.Name) { w.RestoreBackup(name) }
+
+func TestMailForAFullPersonOutlastsARestoreAndStillFailsForCertain(t *testing.T) {
+	t.Parallel()
+	for _, passing := range []int{0, 3} {
+		w, short := withAFullPerson(t, 1), forPerson("ana", "a", 2000)
+		short.Deadline = 2 * time.Minute
+		ids := []string{w.accept(short).ID}
+		for range 3 {
+			ids = append(ids, w.accept(forPerson("ana", "a", 60_000)).ID)
+		}
+		for w.Run(time.Second); passing > 0; passing-- {
+			w.become(resumption, "delivered", w.accept(forPerson("bob", "b", 0)).ID)
+		}
+		w.covered("home")
+		w.lose("home", w.restores)
+		w.cancels(ids[1])
+		w.lose("home")
+		w.become(2*time.Minute+resumption, "expired", ids[:2]...)
+		w.getsJust(firstAna, ids[2:]...)
+		w.lose("home", w.Wipe)
+		w.become(0, "expired", ids[:2]...)
+		w.become(0, "delivered", ids[2:]...)
+	}
+}
+
+// Only a friend that is given up knows what went: her second letter after the first was cancelled, or a neighbour's.
+func TestLimitLostHistoryALetterThatIsAsideFailsIfALostOneHasGone(t *testing.T) {
+	t.Parallel()
+	bothHistories(t, func(t *testing.T, hers bool) {
+		w := withAFullPerson(t, 1)
+		first, second := w.accept(forPerson("ana", "a", 0)).ID, w.accept(forPerson("ana", "a", 0)).ID
+		w.Run(resumption)
+		w.Kill("h1")
+		if w.Run(resumption); hers {
+			w.cancels(first)
+			w.getsJust(firstAna, second)
+		} else {
+			w.getsJust(nextBed, w.accept(forPerson("bob", "b", 0)).ID)
+		}
+		w.Kill("h2")
+		w.IgnoreOutcomes("home")
+		w.restart("home", w.Wipe, func(identity.Name) { w.Start("h1") })
+		w.Run(resumption)
+		w.GiveUp("home", "h2")
+		w.opens("home")
+		w.getsJust(firstAna)
+		if state := w.state(first); state != "expired" && state != "unknown" {
+			t.Errorf("it is %s", state)
+		}
+		w.getsJust(firstAna, w.accept(forPerson("ana", "a", 0)).ID)
+	})
+}
+
+func TestABacklogForAFullPersonKeepsOutNoNeighboursMail(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	w := withAFullPerson(t, 1)
+	w.Kill("clinic")
+	for w.Run(resumption); w.try("home", forPerson("ana", "a", 60_000)).Err == nil; {
+	}
+	w.Start("clinic")
+	w.Run(resumption)
+	w.getsJust(nextBed, w.accept(forPerson("bob", "b", 60_000)).ID)
+}
+
+func TestALetterThatHasWaitedForRoomKeepsItsPlaceInTheOutbox(t *testing.T) {
+	t.Parallel()
+	w, hers := withAFullPerson(t, 1), byCourier("a", 0)
+	hers.Person = "ana"
+	want := []string{w.accept(hers).ID, w.accept(labelled("absent", "b", 0)).ID}
+	w.Run(time.Second)
+	w.CutPower("clinic") // so it comes back, for the couriers
+	for range 2 {
+		w.Run(2 * handOver)
+		w.Do("home", func(n *node.Node, now time.Duration) {
+			first, cursor, _ := n.Outbox(now, "", 1)
+			rest, _, _ := n.Outbox(now, cursor, 9)
+			if got := append(first, rest...); !slices.EqualFunc(got, want, func(m mail.Waiting, id string) bool { return m.ID == id }) || got[0].WaitingFor == mail.ForRoom {
+				t.Errorf("it lists %+v", got)
+			}
+		})
+		w.lose("home")
+	}
+}
+
+func TestAFullPersonsNoticeOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	for _, from := range []identity.Name{"home", "clinic"} {
+		w := withAFullPerson(t, 1)
+		for range 4 {
+			w.accept(forPerson("ana", "a", 0))
+			w.Run(time.Second)
+		}
+		notice := forPerson("ana", "nobody", 0)
+		notice.Author, notice.IdempotencyKey = mail.MarkedTray, "notice"
+		if err := w.try(from, notice).Err; err != nil {
+			t.Errorf("%s keeps it only in memory: %v", from, err)
+		}
 	}
 }

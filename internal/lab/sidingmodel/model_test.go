@@ -12,7 +12,8 @@ var whole = flag.Bool("whole", false, "also check a lost disk together with a de
 func TestTheRulesHoldAndEachIsNeeded(t *testing.T) {
 	long.Test(t)
 	for _, r := range []run{
-		{losses: 1, lapses: *whole}, {lapses: true},
+		{losses: 1, lapses: *whole}, {lapses: true}, {restores: true, lapses: true},
+		{without: stayInLine, restores: true}, {without: watchLast, restores: true, lapses: true}, {without: failByKey, restores: true, lapses: true},
 		{without: onlyUnsent}, {without: lastFirst}, {without: joinSiding}, {without: passWhenSafe, losses: 1}, {without: stayInDoubt, losses: 1},
 	} {
 		states, broken := r.check()

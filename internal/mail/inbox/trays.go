@@ -151,7 +151,7 @@ func (in *Inbox) takes(tray mail.Tray, postmarked bool) bool {
 
 // roomReport answers a sender that asks before a letter for a person leaves.
 func (in *Inbox) roomReport(now time.Duration, number mark.Mark, person string) letter.Report {
-	if in.RoomFor(now, mail.Fields{Person: person}) {
+	if in.RoomFor(now, mail.Fields{Person: person}, false) {
 		return letter.Report{Number: number, Verdict: letter.Room}
 	}
 	return letter.Report{Number: number, Verdict: letter.NoRoom}
@@ -173,9 +173,9 @@ func (in *Inbox) shutOut(now time.Duration, v *visit) mark.Mark {
 }
 
 // RoomFor reports whether a new letter has room in its tray.
-func (in *Inbox) RoomFor(now time.Duration, f mail.Fields) bool {
+func (in *Inbox) RoomFor(now time.Duration, f mail.Fields, mayOverdraw bool) bool {
 	tray, _ := in.trayFor(now, f, 0, letter.Postmark{})
-	return in.trayUsed(tray) < 1
+	return in.takes(tray, mayOverdraw)
 }
 
 // A Stamp stands for what a tray can show. The zero Stamp says nothing.

@@ -44,8 +44,9 @@ func (o *Outbox) waiting() int { return o.deadlines.Len() + o.overdue.Len() }
 // hogs reports whether one name's letters take as much as is still free for pending ones, or half as much as is free in all.
 // So names that are off leave room for others, and their failed letters need not be abandoned.
 func (o *Outbox) hogs(q *queue) bool {
-	all := q.letters + q.cancelled.letters + q.unheard.letters
-	return q.letters > 0 && o.filled(q.letters) >= 16 || o.share(o.waiting()-o.excused()+2*all, o.queued) >= 32
+	letters, _ := q.inLine()
+	all := letters + q.cancelled.letters + q.unheard.letters
+	return letters > 0 && o.filled(letters) >= 16 || o.share(o.waiting()-o.excused()+2*all, o.queued) >= 32
 }
 
 // failedMailCrowdsOut reports whether unconfirmed letters to many names are about to keep out all new mail.

@@ -15,7 +15,7 @@ import (
 
 // orphan is the zero value for any other letter. What an Author has accepted may have had an earlier letter, which is lost.
 func (o *Outbox) orphan(now time.Duration, m *message) letter.Orphan {
-	blind, since, accepted := o.log.Past.Blind(), m.number, m.accepted
+	blind, since, accepted := o.log.Past.Blind(), m.place(), m.accepted
 	switch {
 	case blind == mark.FirstTerm(o.Self.Generation):
 		return letter.Orphan{}
@@ -56,7 +56,7 @@ type Clocks interface {
 func (o *Outbox) BlindBoots() (boots []uint32) {
 	for _, m := range o.unsettled {
 		if m.unsettled != nil && m.left && (!m.asksFirst || o.Unasked || o.carrier.Stage(m) == Carried) {
-			boots = append(boots, m.number.Boot)
+			boots = append(boots, m.place().Boot)
 		}
 	}
 	return slices.Compact(boots)
@@ -76,7 +76,7 @@ func (o *Outbox) leftInPart(m *message) bool {
 func (o *Outbox) mostAge(now time.Duration, m *message) time.Duration {
 	carried := o.carrier.Stage(m) == Carried // so it left without asking
 	if !m.asksFirst || (m.presumed || o.Unasked || carried) && m.shared == 0 {
-		return o.Clocks.AtMost(now, m.number, m.accepted)
+		return o.Clocks.AtMost(now, m.place(), m.accepted)
 	}
 	if shared, _ := o.author.Shared(m.shared); !shared.Since.None() && (carried || o.mayHaveGone(Owed{Since: shared.Since})) && o.log.Key(shared.Since).Less(o.log.Key(m.number)) {
 		return o.Clocks.AtMost(now, shared.Since, shared.Accepted)

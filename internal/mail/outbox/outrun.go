@@ -99,14 +99,20 @@ func (o *Outbox) repeat(now time.Duration, m *message, offer *mail.Offer) {
 
 // renumber puts a pending letter behind all others.
 func (o *Outbox) renumber(now time.Duration, m *message, body []byte) {
+	o.unsettled = slices.DeleteFunc(o.unsettled, func(other *message) bool { return other == m })
+	delete(o.places, m)
+	o.dequeue(now, m)
+	o.number(now, m, body)
+}
+
+// dequeue is for a letter that is about to get a new number.
+func (o *Outbox) dequeue(now time.Duration, m *message) {
 	o.dropBody(m)
 	o.unlink(now, m)
 	o.setReceipt(m, mark.Ticket{})
 	o.deadlines.Set(m, wire.Never)
-	o.unsettled = slices.DeleteFunc(o.unsettled, func(other *message) bool { return other == m })
 	m.to.letters = slices.DeleteFunc(m.to.letters, func(number mark.Mark) bool { return number == m.number })
 	delete(o.byNumber, m.number)
 	o.live, m.to.messages = o.live-m.cost, m.to.messages-1
 	m.progress, m.standing = progress{left: m.left}, inPlace
-	o.number(now, m, body)
 }

@@ -169,7 +169,7 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 	return list, nil
 }
 
-// Waiting returns at most limit of the messages that are not settled, from after a number, and the last one's number.
+// Waiting returns at most limit of the messages that are not settled, from after a place, and the last one's place.
 func (o *Outbox) Waiting(now time.Duration, after mark.Mark, limit int) (list []mail.Waiting, last mark.Mark, err error) {
 	return o.waitingAmong(now, o.unsettled, after, limit)
 }
@@ -179,7 +179,7 @@ func (o *Outbox) WaitingOf(now time.Duration, author mail.Tray, after mark.Mark,
 	w := o.writer(author)
 	w.sweep()
 	hers := slices.AppendSeq(slices.Clone(w.letters), maps.Keys(w.failed))
-	slices.SortFunc(hers, func(a, b *message) int { return a.number.Compare(b.number) })
+	slices.SortFunc(hers, func(a, b *message) int { return o.placeOf(a).Compare(o.placeOf(b)) })
 	return o.waitingAmong(now, hers, after, limit)
 }
 
@@ -187,20 +187,20 @@ func (o *Outbox) waitingAmong(now time.Duration, letters []*message, after mark.
 	if slices.ContainsFunc(o.settling, o.unsure) { // to leave it out would say that it has settled
 		return nil, after, maillog.ErrUnsure
 	}
-	i, _ := slices.BinarySearchFunc(letters, after, func(m *message, n mark.Mark) int { return m.number.Compare(n) })
+	i, _ := o.searchPlace(letters, after)
 	for last = after; i < len(letters) && len(list) < limit; i++ {
-		m := letters[i]
-		if m.unsettled == nil || m.number == after {
+		m, place := letters[i], o.placeOf(letters[i])
+		if m.unsettled == nil || place == after {
 			continue
 		}
-		if !o.log.Reached(maillog.Durable, m.number) { // after a power cut, its cursor would be a sign of an old disk
+		if !o.log.Reached(maillog.Durable, place) { // after a power cut, its cursor would be a sign of an old disk
 			break
 		}
 		outcome, err := o.state(now, m)
 		if err != nil {
 			return nil, after, err
 		}
-		list, last = append(list, mail.Waiting{Outcome: outcome, Age: max(0, o.log.Clock(now)-m.accepted), Left: max(0, m.due-o.log.Clock(now)), WaitingFor: m.waitingFor()}), m.number
+		list, last = append(list, mail.Waiting{Outcome: outcome, Age: max(0, o.log.Clock(now)-m.accepted), Left: max(0, m.due-o.log.Clock(now)), WaitingFor: m.waitingFor()}), place
 	}
 	return list, last, nil
 }

@@ -13,6 +13,7 @@ import (
 
 // Letters for a person who has no room step aside, and the rest of her node's mail passes them. They come back under new
 // numbers, in their order. Meanwhile a few new ones may join them, and further offers are refused. So none of hers passes them.
+// See also place.go.
 //
 // Only a letter that has never left steps aside, so no copy of it can be on its way. Her node takes the others past her
 // limit. To keep those few, each letter for a person asks for room first while anyone at that node is full.
@@ -31,6 +32,7 @@ const (
 type siding struct {
 	chain
 	person string
+	bytes  int
 	back   *message // the last that has come back
 }
 
@@ -55,6 +57,26 @@ func (y *yard) of(person string) *siding {
 	return nil
 }
 
+// release is for any letter that leaves its chain.
+func (y *yard) release(m *message) {
+	if m.standing != aside {
+		return
+	}
+	if s := y.of(m.person()); s != nil && m.chain == &s.chain {
+		s.bytes -= m.size
+	}
+}
+
+// inLine is the part of a queue that counts in the limits of its name. What is aside counts only in those of the node.
+func (q *queue) inLine() (letters, bytes int) {
+	if letters, bytes = q.letters, q.bytes; q.yard != nil {
+		for _, s := range q.yard.sidings {
+			letters, bytes = letters-s.letters, bytes-s.bytes
+		}
+	}
+	return letters, bytes
+}
+
 func (m *message) person() string { return m.trailer.Person() }
 
 // isAside is false once the letter has failed.
@@ -66,8 +88,10 @@ func (o *Outbox) admitToPerson(now time.Duration, offer *mail.Offer) error {
 		return nil
 	}
 	address, q := identity.Name(offer.Person+"@")+offer.To, o.queueOf(offer.To)
-	full := offer.To == o.name && !o.Inbox.RoomFor(now, offer.Fields)
-	if q != nil {
+	// Nobody would offer the node's own reply again. Half of its share is kept for other people.
+	owed := offer.Author == mail.MarkedTray && len(o.writer(offer.Author).letters) < authorLetters/2
+	full := offer.To == o.name && !o.Inbox.RoomFor(now, offer.Fields, owed)
+	if q != nil && !owed {
 		s := q.yard.of(offer.Person)
 		full = s != nil && s.letters >= mostAside
 	}
@@ -86,7 +110,7 @@ type personFull struct{ error }
 func (e personFull) Unwrap() error { return e.error }
 
 // asksForRoom reports whether an ask about a letter is for that alone.
-func (m *message) asksForRoom() bool { return !m.bound && m.pending() && m.postmarked() }
+func (m *message) asksForRoom() bool { return m.isAside() || !m.bound && m.pending() && m.postmarked() }
 
 // clearToBind reports whether the next letter need wait neither for word of room, nor for the records that let it pass
 // others. A lost disk would otherwise put those back in front of it.
@@ -126,7 +150,7 @@ func (q *queue) hearRoom(now time.Duration, a *letter.Answer, acked bool) {
 }
 
 func (q *queue) hearRoomFor(now time.Duration, m *message, room bool) {
-	if m.asking == askAcked && !m.bound {
+	if m.asking == askAcked && m.asksForRoom() {
 		m.asking = notAsking
 	}
 	switch s := q.yard.of(m.person()); {
@@ -152,7 +176,7 @@ func (q *queue) stepAside(now time.Duration, person string) {
 		if m.person() != person {
 			continue
 		}
-		if !m.postmarked() || m.passed() || q.o.placeInDoubt(m) {
+		if !m.postmarked() || m.passed() || q.o.mayHaveLeft(m) || q.o.placeInDoubt(m) {
 			break
 		}
 		hers = append(hers, m)
@@ -187,12 +211,6 @@ func (q *queue) leaveLine(now time.Duration, hers ...*message) {
 	}
 }
 
-// placeInDoubt reports whether the log may lack, or has lacked, records of what came after a letter. It cannot then come
-// back from a siding, since a later one of hers may have gone.
-func (o *Outbox) placeInDoubt(m *message) bool {
-	return o.mayHaveLeft(m) || o.log.Past.Spliced(m.number.Term)
-}
-
 func (q *queue) shunt(record mark.Mark) {
 	if q.yard == nil {
 		q.yard = &yard{}
@@ -207,6 +225,7 @@ func (q *queue) putAside(m *message) {
 		q.yard.sidings = append(q.yard.sidings, s)
 	}
 	s.push(m)
+	s.bytes += m.size
 }
 
 // ready reports whether a siding has letters, and none that has come back is still in line.
@@ -227,7 +246,7 @@ func (q *queue) bringBack(now time.Duration, s *siding, letters int) {
 			return
 		}
 		m.trailer = o.timedTrailer(now, m, letter.Counted) // its new number hides which boot accepted it
-		o.renumber(now, m, body)
+		o.leaveSiding(now, m, body)
 		q.shunt(m.number)
 		m.hasRoom, s.back, bytes, need = true, m, bytes+m.size, maillog.Ordinary
 	}

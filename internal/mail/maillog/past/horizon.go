@@ -104,6 +104,11 @@ func (t *Term) Unseen(m mark.Mark) bool {
 	return t.holes.Has(m) || m.Term < t.ID && !keeper.IsParcel(m) && len(t.ends) > 0 && t.ends[0].term <= m.Term && t.end(m.Term).vague < m.Place && !t.boots.Has(m)
 }
 
+// HasHoleAfter reports whether the log is known to lack a later record than that, and to have one that is later still.
+func (t *Term) HasHoleAfter(m mark.Mark) bool {
+	return slices.ContainsFunc(t.holes, func(hole mark.Run) bool { return m.Less(hole.End()) })
+}
+
 // HasUnseen is like unseen, for any mark of a run.
 func (t *Term) HasUnseen(run mark.Run) bool {
 	gap, found := t.holes.Gap(run)
