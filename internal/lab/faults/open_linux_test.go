@@ -2,22 +2,6 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
-	"The outbox can be out of order": {
-		"outbox_lists_returned_letters_out_of_order",
-	},
-	"A full person can miss the reply that a name is unknown": {
-		"full_person_loses_no_such_person_replies",
-	},
-	"A blackout can fail an old sender's mail for a name that has passed on": {
-		"blackout_fails_an_old_senders_mail_for_a_new_holder",
-	},
-	"A restore makes mail that waits for a full person unknown": {
-		"restore_makes_mail_for_a_full_person_unknown",
-		"restore_makes_mail_for_a_full_person_unknown:stuck",
-	},
-	"A backlog for a full person keeps her neighbours' mail out": {
-		"backlog_for_a_full_person_shuts_out_her_neighbours",
-	},
 	"A copy from before the upgrade voids what is added to it before its first start": {
 		"old_folder_voids_what_its_owner_has_just_made",
 	},
