@@ -20,6 +20,18 @@ func (w *towns) shownFailed() (failed bool) {
 	return failed || a.Cancelled || a.Counts[mail.Failed] > 0
 }
 
+// holdUpCopies has home log a large letter at once, by asking for it. Its copy then takes the link.
+func (w *towns) holdUpCopies(large mail.Offer) {
+	large.IdempotencyKey = "large"
+	w.Send("home", large)
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		id, _ := n.IDOf(now, large)
+		if _, err := n.Sent(now, id); err != nil {
+			w.t.Error(err)
+		}
+	})
+}
+
 func TestACancelOutlivesALostDiskFromTheMomentThatItShows(t *testing.T) {
 	t.Parallel()
 	for _, alert := range []bool{false, true} {
@@ -31,7 +43,7 @@ func TestACancelOutlivesALostDiskFromTheMomentThatItShows(t *testing.T) {
 				id = w.write(0, "m1")[0]
 			}
 			w.covered("home")
-			w.Send("home", labelled("clinic", "m2", 20_000)) // its copy takes the link
+			w.holdUpCopies(labelled("clinic", "m2", 20_000))
 			w.Run(100 * ms)
 			w.Do("home", func(n *node.Node, now time.Duration) {
 				if alert {
@@ -56,7 +68,7 @@ func TestADeadlineShowsOnTimeWhileACancelWaitsForItsCopy(t *testing.T) {
 	w := twoTowns(t, 1, 1, 32)
 	w.Kill("clinic")
 	ids := []string{w.write(0, "m1")[0], w.accept(due("clinic", "m2", 3*time.Second)).ID, w.accept(due("clinic", "m3", 3*time.Second)).ID}
-	w.Send("home", labelled("clinic", "m4", mail.MaxBody))
+	w.holdUpCopies(labelled("clinic", "m4", mail.MaxBody))
 	for _, id := range ids[:2] {
 		w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
 	}

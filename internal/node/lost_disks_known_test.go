@@ -39,7 +39,7 @@ func TestACancelIsNotShownBeforeItHasACopy(t *testing.T) {
 	w := twoTowns(t, 1, 1, 32)
 	w.Kill("clinic")
 	id := w.write(0, "m1")[0]
-	w.Send("home", labelled("clinic", "m2", mail.MaxBody)) // its copy takes the link
+	w.holdUpCopies(labelled("clinic", "m2", mail.MaxBody))
 	w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, id, func(mail.Outcome, error) {}) })
 	w.Run(time.Second)
 	shown := w.state(id)

@@ -127,7 +127,7 @@ func TestAFloodOnASharedChannelDrains(t *testing.T) {
 					status := net.Node(name).Status().Mail
 					accepted, pending = accepted+int(status.Accepted), pending+status.Pending
 				}
-				if read := len(net.Inbox(nth(0))); pending > 0 || read != accepted || accepted < 8*(s.homes-1) {
+				if read := len(net.Inbox(nth(0))); pending > 0 || read != accepted || accepted < min(8, 64_000/size)*(s.homes-1) {
 					t.Errorf("after %s, %d of %d letters have arrived, and %d are pending", 9*airtime, read, accepted, pending)
 				}
 			})

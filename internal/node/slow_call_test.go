@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 func TestAShortOfferIsAnsweredWhileALargeLetterIsCopied(t *testing.T) {
-	knownissue.Expect(t, "Mail to a node waits while it sends large letters over a slow link")
 	net, photo := settled(t, 1, cable("home", "hub", 20*ms, 16), cable("hub", "far", ms, 10_000)), make([]byte, 60_000)
 	rand.NewChaCha8([32]byte{}).Read(photo)
 	net.Send("home", mail.Offer{To: "far", Body: photo, Deadline: time.Hour})

@@ -111,15 +111,12 @@ func TestALargeLetterKeepsTheThirtySecondsAcrossALongLinkOfUnknownRate(t *testin
 	deliverAcrossALongLinkOfUnknownRate(t, 30*time.Second)
 }
 
-// The short letter's entry lies behind the large letter in the farm's log, which is copied in order.
 func TestShortMailIsOnTimeAtANodeThatSendsALargeLetter(t *testing.T) {
-	knownissue.Expect(t, "Mail to a node waits while it sends large letters over a slow link")
 	net := settled(t, 1, cable("farm", "clinic", 20*ms, 10))
 	net.Send("farm", offer("clinic", 60_000))
 	deliver(t, net, "clinic", "farm", 30*time.Second)
 }
 
-// Such mail is late, but only by the few large letters that are ahead of it.
 func TestShortMailKeepsArrivingAtANodeThatNeverStopsSendingLargeLetters(t *testing.T) {
 	for _, unknown := range []bool{false, true} {
 		link := cable("farm", "clinic", 20*ms, 10)
@@ -132,8 +129,8 @@ func TestShortMailKeepsArrivingAtANodeThatNeverStopsSendingLargeLetters(t *testi
 				if large.Done {
 					large = net.Send("farm", offer("clinic", 60_000))
 				}
-				if net.Now() > began+10*time.Minute {
-					t.Fatalf("short letter %d has not arrived after 10 minutes (unknown rate: %v)", sent, unknown)
+				if len(net.Inbox("farm")) < sent && net.Now() > began+resumption {
+					t.Fatalf("short letter %d has not arrived after 30 s (unknown rate: %v)", sent, unknown)
 				}
 			}
 		}

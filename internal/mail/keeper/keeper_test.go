@@ -241,6 +241,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add((&Message{Verb: Answer, Held: []Holding{{run(1, 4), 90}}, Sealed: []byte{1}, Seconds: 7, Intact: true, Unsynced: []Holding{{run(5, 5), 9}}}).Encode())
 	f.Add(new(batch(3, 4)).Encode())
 	f.Add((&Message{Verb: Escort, After: 9, Sealed: []byte{1}}).Encode())
+	f.Add((&Message{Verb: Piece, Sealed: []byte{1}}).Encode())
 	f.Add((&label{refilled: true}).encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if frame, err := ParseFrame(b); err == nil {

@@ -116,33 +116,40 @@ func (k *Keeper) Handed(now time.Duration, to identity.Name, count uint64, text 
 	}
 	hs.list, hs.bytes = append(hs.list, h), hs.bytes+HandedCost(text)
 	for hs.bytes > HandedBytes || now >= hs.list[0].at+handedFor || hs.bytes > oneLetter && now >= hs.list[0].at+allHandedFor {
-		hs.bytes -= HandedCost(hs.list[0].text)
-		hs.list[0], hs.list = handout{}, hs.list[1:]
+		hs.dropOldest()
 	}
+}
+
+func (hs *handouts) dropOldest() {
+	hs.bytes -= HandedCost(hs.list[0].text)
+	hs.list[0], hs.list = handout{}, hs.list[1:]
 }
 
 // fill reports whether all patches now have their texts.
 func (hs *handouts) fill(owner identity.Name, patches []Patch) bool {
 	for i := range patches {
-		if p := &patches[i]; p.Text == nil {
-			if p.Text = hs.find(owner, p); p.Text == nil {
-				return false
-			}
+		if n := hs.find(owner, &patches[i]); n >= 0 {
+			patches[i].take(hs.list[n].text)
+		} else if patches[i].Text == nil {
+			return false
 		}
 	}
 	return true
 }
 
-func (hs *handouts) find(owner identity.Name, p *Patch) []byte {
-	for i, tries := len(hs.list)-1, 0; i >= 0 && tries < mostTries; i-- {
+func (p *Patch) take(text []byte) { p.Text = text[p.Offset:][:p.Size] }
+
+// find returns the index of the body with the text that a patch lacks, or -1.
+func (hs *handouts) find(owner identity.Name, p *Patch) int {
+	for i, tries := len(hs.list)-1, 0; i >= 0 && tries < mostTries && p.Text == nil; i-- {
 		if h := &hs.list[i]; h.count == p.Pad.Count && h.to == owner && p.Offset+p.Size <= len(h.text) && h.text[p.Offset] == byte(p.Check) {
 			if text := h.text[p.Offset:][:p.Size]; p.Checked(text).Check == p.Check {
-				return text
+				return i
 			}
 			tries++
 		}
 	}
-	return nil
+	return -1
 }
 
 // A gap is a batch whose patches could not be filled. Nothing from there on is reported as stored until it is.

@@ -73,3 +73,12 @@ func TestADraftIsTakenForLostWithItsQuestion(t *testing.T) {
 	s.answerQuestions()
 	s.sent("1.0 after 0, 1.1 after 0")
 }
+
+// accept is Send with no waiting.
+func (o *Outbox) accept(now, offeredAt time.Duration, offer *mail.Offer) (*message, error) {
+	tag := o.tagOf(now, offer)
+	if m, err := o.judge(now, tag, offer); m != nil || err != nil {
+		return m, err
+	}
+	return o.writeOffer(now, &heldOffer{offer: *offer, offeredAt: offeredAt}, tag, nil), nil
+}

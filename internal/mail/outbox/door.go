@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/flow"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/maillog/copies"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/relay"
 )
@@ -168,6 +169,7 @@ func (d Door) Release(now time.Duration, names []identity.Name) {
 		if waiting := d.o.held.byName[name]; len(waiting) > 0 && waiting[0].behind {
 			d.o.answerHeld(now, name)
 		}
+		d.o.writeStagedTo(now, name)
 	}
 }
 
@@ -179,6 +181,8 @@ type Terms struct {
 	Cancelled bool          // in the same batch, so its body never leaves
 	Overtaken bool          // by a later letter, so it is only asked about
 	OneOfMany bool          // so what is measured of its path is not kept
+
+	stage *copies.Stage
 }
 
 // Write adds the letter of an offer whose key has none.
@@ -187,7 +191,7 @@ func (d Door) Write(now time.Duration, offer mail.Offer, terms Terms) *Letter {
 	if terms.Cancelled {
 		offer.Body = nil
 	}
-	m := o.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms.Body, terms.Unhurried)
+	m := o.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms)
 	if q := m.to.queue; q != nil && q.usedAt == 0 {
 		q.brief = terms.OneOfMany
 	}

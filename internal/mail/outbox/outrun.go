@@ -102,7 +102,7 @@ func (o *Outbox) renumber(now time.Duration, m *message, body []byte) {
 	o.unsettled = slices.DeleteFunc(o.unsettled, func(other *message) bool { return other == m })
 	delete(o.places, m)
 	o.dequeue(now, m)
-	o.number(now, m, body)
+	o.number(now, m, body, nil)
 }
 
 // dequeue is for a letter that is about to get a new number.

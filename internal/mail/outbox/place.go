@@ -45,7 +45,7 @@ func (o *Outbox) leaveSiding(now time.Duration, m *message, body []byte) {
 	o.places[m] = m.place()
 	o.dequeue(now, m)
 	m.number, m.size, m.presumed = none, len(body)+len(m.trailer), presumed
-	o.number(now, m, body)
+	o.number(now, m, body, nil)
 }
 
 // leaveToLapse comes just before a lapse. The destination then refuses the letter by its key, which no loss here undoes.

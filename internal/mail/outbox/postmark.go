@@ -18,7 +18,8 @@ func (o *Outbox) tagOf(now time.Duration, offer *mail.Offer) letter.Tag {
 	if offer.IdempotencyKey != "" || !o.getsPostmark(offer) {
 		return o.tagger.Tag(offer)
 	}
-	return o.tagger.Tag(&mail.Offer{IdempotencyKey: fmt.Sprint(o.log.Boot(), now, o.Counts.Accepted), Author: offer.Author})
+	o.madeKeys++
+	return o.tagger.Tag(&mail.Offer{IdempotencyKey: fmt.Sprint(o.log.Boot(), now, o.madeKeys), Author: offer.Author})
 }
 
 func (o *Outbox) newTrailer(offer *mail.Offer) letter.Trailer {

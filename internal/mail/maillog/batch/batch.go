@@ -89,6 +89,14 @@ type Rare struct {
 	// The friends, of those that are short of room, that hold what its records end. It has no other records then.
 	Ends  uint64
 	Ended mark.Mark // the key of the last batch that has some of that
+
+	Staged *Staged
+}
+
+// Staged is where a batch has a body that went to friends ahead of it.
+type Staged struct {
+	From, To int
+	Salt     uint64 // of its pads
 }
 
 // Rare is zero for most batches.

@@ -31,7 +31,7 @@ func (c *Copier) handOutAhead(now time.Duration, ready uint64) {
 
 // queued reports whether the friend's link has enough to do.
 func (f *friend) queued() bool {
-	bytes := f.stream.Unacked()
+	bytes := f.stream.Unacked() - f.piecesInFlight()
 	for i := len(f.requests) - 1; i >= 0 && f.requests[i].end == 0; i-- { // those are not yet in the stream
 		bytes += f.requests[i].size - f.requests[i].spared
 	}

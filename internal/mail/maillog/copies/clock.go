@@ -69,7 +69,7 @@ func (fs *Friends) Reread(now time.Duration, copying bool) {
 		switch f := fs.roster.friend(fs.readFrom[i]); {
 		case f == nil || !f.up:
 		case !old && beforeMail < sharers*rereadShare*8*rereadSize*time.Millisecond/time.Duration(max(1, f.kbitPerS)):
-		case !f.owes() && (old || !copying):
+		case !f.owes() && !f.awaitsBatch() && (old || !copying):
 			fs.renew(now, f)
 		case !old:
 			fs.rereadAt = now

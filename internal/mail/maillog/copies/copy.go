@@ -338,6 +338,7 @@ func (c *Copier) plan(now time.Duration) []*request {
 			c.spreadTo(now, f)
 		}
 	}
+	c.feed(now, ready)
 	return c.end(now, ready)
 }
 

@@ -32,15 +32,19 @@ func (c *Copier) encloses(f *friend) bool {
 
 // Enclosure returns that of the piece at a place in a batch, or nil if it is too short.
 func (c *Copier) Enclosure(home batch.Home, at int, piece []byte) *post.Enclosure {
-	b := home.Batch
-	if len(piece) < leastEnclosure {
+	b, staged := home.Batch, home.Batch.Rare().Staged
+	if len(piece) < leastEnclosure || staged != nil && (at < staged.From || at >= staged.To) {
 		return nil
+	}
+	pad := c.friends.secrets.padOf(b.Mark, at, piece)
+	if staged != nil {
+		pad = c.friends.secrets.stagedPad(staged.Salt, at-staged.From, piece)
 	}
 	heldBy := func(name identity.Name) bool {
 		f := c.roster.friend(name)
 		return f != nil && f.fills && b.Enclosed&b.Holders&f.bit != 0
 	}
-	return &post.Enclosure{Text: piece, Pad: c.friends.secrets.padOf(b.Mark, at, piece), Label: keeper.PatchLabel(b.Mark, at), HeldBy: heldBy}
+	return &post.Enclosure{Text: piece, Pad: pad, Label: keeper.PatchLabel(b.Mark, at), HeldBy: heldBy}
 }
 
 // padOf follows from the piece itself, so it can hide no other text.

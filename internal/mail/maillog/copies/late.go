@@ -26,6 +26,8 @@ type speed struct {
 	kbitPerS  int
 	rated     bool // else that is a guess
 
+	shownKbitPerS int // by the last bytes that were timed, or 0
+
 	slowness time.Duration
 	slowAt   time.Duration
 }

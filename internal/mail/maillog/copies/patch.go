@@ -88,7 +88,9 @@ func (c *Copier) spared(now time.Duration, f *friend, b *batch.Batch) (bytes int
 func (c *Copier) copyFor(now time.Duration, f *friend, b *batch.Batch) *request {
 	r := &request{batch: b, spared: c.spared(now, f, b)}
 	c.patches(now, f, b, func(p *keeper.Patch) { r.Patches = append(r.Patches, *p) })
-	if b.Enclosed &^= f.bit; r.Patches == nil && c.encloses(f) && b.Term == c.row.Head.Term {
+	if b.Enclosed &^= f.bit; b.Rare().Staged != nil {
+		c.finishShare(now, f, r)
+	} else if r.Patches == nil && c.encloses(f) && b.Term == c.row.Head.Term {
 		for _, p := range c.passagesFrom(b.Place) {
 			if p.place != b.Place {
 				break
@@ -106,7 +108,7 @@ func (f *friend) sendWhole(run mark.Run) {
 		r := f.requests[i]
 		f.stream.Write(r.whole.Encode())
 		f.spared, r.spared, r.whole = f.spared-r.spared, 0, nil
-		f.patchesAt = f.heardAt + restAfterMiss
+		f.patchesAt, r.batch.Enclosed = f.heardAt+restAfterMiss, r.batch.Enclosed&^f.bit
 		for _, r := range f.requests[i:] {
 			r.dueAt = f.heardAt + f.transit(f.stream.Unacked())
 		}

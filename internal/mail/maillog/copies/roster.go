@@ -44,6 +44,7 @@ type friend struct {
 
 	met     bool      // it has answered this boot
 	metIn   uint32    // the life in which it last did; in another it may be on another disk
+	stages  bool      // by that answer; see keeper.Message
 	doubted bool      // it has made a claim that was not proved at once
 	highest mark.Mark // that it has synced
 	putOff  bool      // it holds batches that the log lacks; see putsOff

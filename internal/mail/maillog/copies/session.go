@@ -58,6 +58,7 @@ type session struct {
 	fetching  []*request // whose batches the node still lacks
 	unfetched int        // their bytes
 	pace      pace
+	staging
 
 	movedAt    time.Duration // when it last made progress, or began to owe some
 	retryAt    time.Duration
@@ -94,7 +95,7 @@ func (s *session) owes() bool {
 	return !s.answered || s.checking || len(s.requests) > 0 || len(s.fetching) > 0
 }
 
-func (s *session) toCross() int { return s.unstored - s.spared + s.unfetched }
+func (s *session) toCross() int { return s.unstored - s.spared + s.unfetched + s.piecesInFlight() }
 
 // left is the friend's room once its requests are done.
 func (s *session) left() int64 { return s.room - int64(s.unstored) }
@@ -170,6 +171,7 @@ func (f *friend) receive(now time.Duration, frame *keeper.Frame) (done []*reques
 			f.movedAt = since
 		}
 	}
+	f.crossed(now)
 	if f.checking = f.checking && f.stream.Unacked() > 0; frame.Stored < f.stored {
 		return nil, false
 	}
@@ -235,11 +237,12 @@ func (f *friend) nextFrame(now time.Duration, life uint32) (frame keeper.Frame, 
 	if !f.greeted || !f.probe && f.stream.Due() > now {
 		return frame, class, false
 	}
+	f.beginTiming(now)
 	frame, class = keeper.Frame{Kind: keeper.Put, Token: f.token, Segment: f.stream.Next()}, post.Upkeep
 	if f.probe {
 		frame.Kind, f.probe = keeper.Probe, false
 	}
-	if n := len(f.requests); n > 0 && (f.requests[0].batch != nil || f.requests[n-1].batch != nil) || len(f.fetching) > 0 {
+	if n := len(f.requests); n > 0 && (f.requests[0].batch != nil || f.requests[n-1].batch != nil) || len(f.fetching)+len(f.pieces) > 0 {
 		class = post.Keeping
 	}
 	return frame, class, true

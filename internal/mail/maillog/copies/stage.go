@@ -1,0 +1,255 @@
+package copies
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/stream"
+	"harborline.example/voltmesh/internal/mesh/post"
+)
+
+// No record is Safe before all earlier ones are, so a batch that takes a minute to copy stops all of a node's mail for that
+// minute. Such a body is therefore staged: it goes to friends in pieces, beside the log's copies, and is logged only then.
+// Its batch is short on the link, as it has each piece as a patch. A friend that lacks one asks for the whole batch.
+
+const (
+	// A body is staged if the log would otherwise be this far behind. A letter may wait that long three times: for its own copy,
+	// its note's and its entry's.
+	longestCopy = 7 * time.Second
+	// Fewer bytes are not worth staging, and show little of a link's rate. So many may always be on their way.
+	leastStaged = 2 * stream.Fragment
+)
+
+// A Stage is one such body.
+type Stage struct {
+	body      []byte
+	pieceSize int
+	salt      uint64
+	batch     *batch.Batch // once it is logged
+}
+
+// A share is the part of a Stage that is in a session's stream.
+type share struct {
+	*Stage
+	sent int
+}
+
+// staging is a session's part in that.
+type staging struct {
+	shares []share
+	pieces []stretch // that have yet to cross
+
+	timed           stretch
+	timedAt, nextAt time.Duration // when its first byte left, and the first after it, or 0
+}
+
+// A stretch is so many bytes of the stream, up to an offset.
+type stretch struct {
+	end   uint64
+	bytes int
+}
+
+func (s *staging) shareOf(stage *Stage) int {
+	return slices.IndexFunc(s.shares, func(sh share) bool { return sh.Stage == stage })
+}
+
+// awaitsBatch reports whether a new session would lose pieces.
+func (s *staging) awaitsBatch() bool {
+	return slices.ContainsFunc(s.shares, func(sh share) bool { return sh.batch == nil })
+}
+
+func (s *staging) piecesInFlight() (bytes int) {
+	for _, p := range s.pieces {
+		bytes += p.bytes
+	}
+	return bytes
+}
+
+// beginTiming is for a stream that may have got more to send.
+func (f *friend) beginTiming(now time.Duration) {
+	end := f.stream.Acked() + uint64(f.stream.Unacked())
+	if end == f.timed.end {
+		return
+	}
+	if f.nextAt = cmp.Or(f.nextAt, now); f.timed.bytes == 0 {
+		f.timed, f.timedAt, f.nextAt = stretch{end, int(end - f.timed.end)}, f.nextAt, 0
+	}
+}
+
+// crossed takes in what the friend has acknowledged.
+func (f *friend) crossed(now time.Duration) {
+	acked := f.stream.Acked()
+	f.pieces = slices.DeleteFunc(f.pieces, func(p stretch) bool { return p.end <= acked })
+	for t := f.timed; t.bytes > 0 && t.end <= acked; t = f.timed {
+		shown := max(1, int(airtime(t.bytes, 1)/max(now-f.timedAt, time.Millisecond)))
+		if f.timed.bytes = 0; t.bytes >= leastStaged || shown > f.shownKbitPerS {
+			f.shownKbitPerS = shown
+		}
+		f.beginTiming(now)
+	}
+}
+
+// airtime goes by the link's rate if that is known, and else by the least that it has lately shown.
+func (f *friend) airtime(bytes int) time.Duration {
+	if f.rated || f.shownKbitPerS == 0 {
+		return airtime(bytes, int64(f.kbitPerS))
+	}
+	return airtime(bytes, int64(f.shownKbitPerS))
+}
+
+// clearsIn is how long the friend's link needs for what it has been given, and so many bytes more.
+func (f *friend) clearsIn(bytes int) time.Duration {
+	for _, sh := range f.shares {
+		bytes += len(sh.body) - sh.sent
+	}
+	return f.airtime(bytes + f.stream.Unacked())
+}
+
+// quickest returns the friend that would first have a further body, or nil if none but those can take one.
+func (c *Copier) quickest(bytes int, but uint64) (best *friend) {
+	for _, f := range c.roster.friends {
+		if c.roster.answering&^but&f.bit != 0 && f.up && (f.hasRoom(bytes) || f.takesPieces()) && (best == nil || f.clearsIn(bytes) < best.clearsIn(bytes)) {
+			best = f
+		}
+	}
+	return best
+}
+
+// takesPieces goes by the last session while a new one has no answer.
+func (f *friend) takesPieces() bool { return f != nil && f.stages && (!f.answered || f.takesPatches()) }
+
+// Staging reports whether a body of that size would be staged, and how long it would wait for its turn.
+// That is 0 if the link's rate is unknown, unless it has had time to show it.
+func (c *Copier) Staging(bytes int, shown bool) (wait time.Duration, staged bool) {
+	if bytes <= leastStaged {
+		return 0, false
+	}
+	f := c.quickest(bytes, 0)
+	if !f.takesPieces() || f.airtime(bytes) <= longestQueue {
+		return 0, false
+	}
+	for _, b := range c.row.Batches[c.row.After(batch.Confirmed):] {
+		if b.Holders|b.Sent == 0 {
+			wait += f.airtime(b.Size)
+		}
+	}
+	if staged = wait+f.clearsIn(bytes) > longestCopy; !f.rated && !shown {
+		return 0, staged
+	}
+	return f.clearsIn(0), staged
+}
+
+// Stage begins with a body that will leave in pieces of that size. It returns nil for one that can be logged at once.
+// Any other result must be given to Logged or to Unstage.
+func (c *Copier) Stage(body []byte, pieceSize int) *Stage {
+	if _, staged := c.Staging(len(body), false); !staged {
+		return nil
+	}
+	s := &Stage{body: body, pieceSize: pieceSize, salt: c.friends.random.Uint64()}
+	c.Staged(s)
+	return s
+}
+
+// Staged reports whether it is time to log a body: it is all on its way to some friend, or no friend takes it.
+// Until then it sees to it that two are being sent it.
+func (c *Copier) Staged(s *Stage) bool {
+	var takers uint64
+	for _, f := range c.roster.friends {
+		if i := f.shareOf(s); i >= 0 && c.roster.answering&f.bit != 0 && f.takesPieces() {
+			if takers |= f.bit; f.shares[i].sent == len(s.body) {
+				return true
+			}
+		}
+	}
+	for bits.OnesCount64(takers) < copies {
+		f := c.quickest(len(s.body), takers)
+		if !f.takesPieces() {
+			break
+		}
+		f.shares, takers = append(f.shares, share{Stage: s}), takers|f.bit
+		c.friends.Wake()
+	}
+	other := c.quickest(len(s.body), takers) // a quick friend may have come back
+	return takers == 0 || other != nil && other.clearsIn(len(s.body)) <= longestQueue
+}
+
+// Logged is WillSend for a body that was staged.
+func (c *Copier) Logged(s *Stage, home batch.Home) (bodyAt int) {
+	b := home.Batch
+	s.batch, bodyAt = b, len(b.Body)-len(s.body)
+	b.SetRare().Staged = &batch.Staged{From: bodyAt, To: len(b.Body), Salt: s.salt}
+	return bodyAt
+}
+
+// Unstage is for a body that will not be logged.
+func (c *Copier) Unstage(s *Stage) {
+	for _, f := range c.roster.friends {
+		f.shares = slices.DeleteFunc(f.shares, func(sh share) bool { return sh.Stage == s })
+	}
+}
+
+// feed keeps about a second of pieces on their way to each friend.
+func (c *Copier) feed(now time.Duration, ready uint64) {
+	for _, f := range c.roster.friends {
+		f.shares = slices.DeleteFunc(f.shares, func(sh share) bool {
+			return sh.batch != nil && (c.WellCopied(sh.batch) || !c.row.Floor.Less(sh.batch.Key()))
+		})
+		for i := range f.shares {
+			for sh := &f.shares[i]; ready&f.bit != 0 && f.takesPieces() && sh.batch == nil && sh.sent < len(sh.body); {
+				if bytes := f.piecesInFlight(); bytes >= leastStaged && f.airtime(bytes) > longestQueue+2*f.roundTrip {
+					break
+				}
+				c.sendPiece(now, f, sh)
+			}
+		}
+	}
+}
+
+func (c *Copier) sendPiece(now time.Duration, f *friend, sh *share) {
+	text := slices.Clone(sh.piece(sh.sent))
+	pad := c.friends.secrets.stagedPad(sh.salt, sh.sent, text)
+	pad.XOR(text, 0)
+	if !f.owes() {
+		f.moved(now)
+	}
+	end := f.stream.Write((&keeper.Message{Verb: keeper.Piece, Sealed: text}).Encode())
+	f.pieces, f.checking, sh.sent = append(f.pieces, stretch{end, len(text)}), true, sh.sent+len(text)
+}
+
+func (s *Stage) piece(at int) []byte { return s.body[at:min(at+s.pieceSize, len(s.body))] }
+
+// finishShare sends the rest of a friend's share of a request's batch, if it has one, and adds its patches.
+func (c *Copier) finishShare(now time.Duration, f *friend, r *request) {
+	b := r.batch
+	i := slices.IndexFunc(f.shares, func(sh share) bool { return sh.batch == b })
+	if i < 0 || !f.takesPieces() {
+		return
+	}
+	sh := f.shares[i]
+	for f.shares = slices.Delete(f.shares, i, i+1); sh.sent < len(sh.body); {
+		c.sendPiece(now, f, &sh)
+	}
+	for at := 0; at < len(sh.body); at += sh.pieceSize {
+		piece := sh.piece(at)
+		r.Patches = append(r.Patches, keeper.Patch{At: b.Rare().Staged.From + at, Size: len(piece), Pad: c.friends.secrets.stagedPad(sh.salt, at, piece)})
+		r.spared += len(piece) - keeper.PatchSize
+	}
+	slices.SortFunc(r.Patches, func(a, b keeper.Patch) int { return a.At - b.At })
+	lacks := func(g *friend) bool {
+		return g.up && g != f && (b.Holders|b.Sent)&g.bit == 0 && g.shareOf(sh.Stage) < 0
+	}
+	if f.airtime(stream.Fragment) > margin && c.roster.those(lacks) == 0 { // see encloses
+		b.Enclosed |= f.bit
+	}
+}
+
+// stagedPad is like padOf.
+func (s *Secrets) stagedPad(salt uint64, at int, piece []byte) (p post.Pad) {
+	copy(p.Key[:], s.hash('g', append(binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, salt), uint64(at)), piece...)))
+	return p
+}
