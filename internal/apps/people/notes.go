@@ -25,7 +25,7 @@ type label struct {
 	key  mail.NoteKey
 }
 
-const labelSize = 16
+const labelSize = mail.NoteHead
 
 func (l label) encode() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(l.tray)), uint64(l.key))
@@ -69,9 +69,8 @@ func (s *Notes) refresh(n *node.Node, now time.Duration) error {
 	s.term, s.keys = term, map[mail.Tray][]mail.NoteKey{}
 	for _, key := range stored {
 		if _, known := s.labels[key]; !known && IsPersonal(key) {
-			notes, _ := n.Notes(now, []mail.NoteKey{key})
-			for _, note := range notes {
-				s.labels[key] = labelOf(note)
+			if head := n.NoteHead(key); len(head) > 0 {
+				s.labels[key] = labelOf(mail.Note{Data: head})
 			}
 		}
 		if l, known := s.labels[key]; known {

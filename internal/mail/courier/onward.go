@@ -63,7 +63,9 @@ func (s *shelf) followSettings(now time.Duration) {
 			if s.noteHanded(k) && !s.log.Failing() && s.log.Room(maillog.Small, 0) {
 				k.record = s.log.Append(now, k.encode()).Mark
 			}
-			s.handOn(now, k)
+			if !k.awaited {
+				s.handOn(now, k)
+			}
 		}
 	}
 }

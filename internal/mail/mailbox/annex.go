@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,12 +17,23 @@ func (b *Box) NoteKeys(now time.Duration) ([]mail.NoteKey, error) {
 	return b.annex.Keys(), nil
 }
 
-// Notes returns those with these keys, oldest first.
+// Notes returns those with these keys, oldest first. After a catch-up it fails until their texts are back.
 func (b *Box) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error) {
 	if b.wake(); b.annex == nil {
 		return nil, b.log.Closed(now)
 	}
+	if slices.ContainsFunc(keys, b.annex.Lacks) {
+		return nil, b.log.Copier.AwaitsBulk(now)
+	}
 	return b.annex.Read(keys), nil
+}
+
+// NoteHead is [annex.Annex.Head]. A closed box has none.
+func (b *Box) NoteHead(key mail.NoteKey) []byte {
+	if b.wake(); b.annex == nil {
+		return nil
+	}
+	return b.annex.Head(key)
 }
 
 // PinnedKeys returns those of a class that is [mail.NoteKey.Pinned]. NoteKeys leaves those out. A closed box has none.

@@ -15,6 +15,7 @@ type (
 	Record = batch.Record
 	Home   = batch.Home
 	Level  = batch.Level
+	Lack   = batch.Lack
 	Fork   = past.Fork
 
 	Config   = copies.Config
@@ -32,10 +33,18 @@ const (
 	Kept      = batch.Kept
 	Confirmed = batch.Confirmed
 
+	NoLack  = batch.NoLack
+	Awaited = batch.Awaited
+	Lost    = batch.Lost
+
 	FirstKind  = batch.FirstKind
 	LetterKind = batch.LetterKind
 	EntryKind  = batch.EntryKind
 	BriefKind  = batch.BriefKind
+
+	NoteKind      = batch.NoteKind
+	NotePieceKind = batch.NotePieceKind
+	PouchKind     = batch.PouchKind
 
 	RecordOverhead = batch.RecordOverhead
 	RereadGap      = copies.RereadGap

@@ -36,6 +36,8 @@ const (
 	KindWitnessed                 // a place; see Log.Witnessed
 	KindPurge                     // see Log.Purge
 	_                             // no longer written
+	KindStub                      // the bytes that an outline lacks of a record, and the start of that
+	KindOutlined                  // a friend may have only the outlines of earlier batches
 	KindLater     = FirstKind - 1 // begins a batch of imported records
 
 	// FirstKind is the lowest kind that is free for the log's users.
@@ -66,6 +68,7 @@ type Batch struct {
 	Trims  bool
 	Later  bool          // see Import.AppendLater and copier.postpone
 	Ahead  bool          // see Log.AppendAhead
+	Lack   Lack          // see outline.go
 	branch uint8         // see Key
 	Body   []byte        // until it is Kept
 	At     time.Duration // when it was written, and then when it became Safe
@@ -79,7 +82,8 @@ type Batch struct {
 
 // Rare is what few batches have.
 type Rare struct {
-	Skew time.Duration // see Home.Skew
+	Skew  time.Duration // see Home.Skew
+	Fills *Batch        // the outline whose place it takes, once it is synced
 
 	// Of a trim: where its records were before, and the friends that may still hold them there.
 	From    Span

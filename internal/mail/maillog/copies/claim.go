@@ -42,7 +42,8 @@ func (s *Secrets) signedMark(signed string) (list string, m mark.Mark) {
 func (fs *Friends) withSignature(r *request, m *keeper.Message) []*keeper.Message {
 	f := r.to
 	dropsProof := m.Verb == keeper.Drop && r.highest.Less(m.Floor)
-	unreadable := len(m.Patches) > 0 && !f.signed // to 891f273, which an image from before this boot may have
+	_, _, two := m.Parts()
+	unreadable := (two || len(m.Patches) > 0) && !f.signed // to an earlier release, which an image from before this boot may have
 	if fs.stance.phase != open || !dropsProof && !unreadable && m.Verb != keeper.Mark && m.Verb != keeper.Refill && m.Verb != keeper.Friends {
 		return []*keeper.Message{m}
 	}

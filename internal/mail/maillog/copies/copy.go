@@ -65,6 +65,7 @@ type Copier struct {
 	repairs    uint64        // see Repairs
 	untold     bool          // see watchTold
 
+	filler
 	unhurried unhurried
 	passages  []passage // of the batches that are not Confirmed, in order
 	out       []*request
@@ -87,6 +88,7 @@ func (c *Copier) hear(f *friend, m *keeper.Message) {
 	if f.stale && !c.freed {
 		c.replaced |= f.bit
 	}
+	c.fillAt = 0
 	c.passed, c.lostCopies = mark.Max(c.passed, m.Safe), c.lostCopies || !m.Whole || m.Friends != c.roster.list || len(c.friends.former) > 0
 }
 
@@ -423,7 +425,7 @@ func (c *Copier) handOut(now time.Duration, ready uint64, from mark.Mark, first,
 		}
 		for bits.OnesCount64(b.Holders&^away|b.Awaited&ready) < wanted {
 			f, _ := c.soonest(now, b, ready)
-			if f == nil {
+			if f == nil || wanted > 1 && b.Lack == batch.Awaited {
 				c.skipped = mark.Min(cmp.Or(c.skipped, b.Key()), b.Key())
 				break
 			}

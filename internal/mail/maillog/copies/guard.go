@@ -108,6 +108,7 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 func (g *Guard) makeLog(found *local.Scan) {
 	g.adopt(found.Findings)
 	g.copier.restart(g.state.Alone)
+	g.copier.findHollows()
 }
 
 // Behind reports whether the log is catching up.
@@ -221,7 +222,8 @@ func (g *Guard) Flush(now time.Duration, heldOff, replaying bool) (next time.Dur
 	case g.phase == starting && !g.needsAWitness():
 		g.lookAt = g.opensAt()
 	case g.Open():
-		if g.lookAt = g.copier.flush(now, replaying); g.copier.holdsOff != heldOff {
+		fillAt := g.copier.fill(now, func() bool { return g.host.Room().Free > 0 })
+		if g.lookAt = min(fillAt, g.copier.flush(now, replaying)); g.copier.holdsOff != heldOff {
 			g.lookAt = now + 1 // for the users to see that
 		}
 	case g.catchUp != nil && !g.unproven:

@@ -43,6 +43,8 @@ func (g *Guard) hear(now time.Duration, f *friend, m keeper.Message) {
 		g.hearBatch(f, &m)
 	case m.Verb == keeper.Batch && g.catchUp == nil && f.peeks(m.Run):
 		f.hearParcel(&m)
+	case m.Verb == keeper.Batch && g.phase == open:
+		g.copier.hearBulk(now, f, &m)
 	}
 }
 
@@ -103,9 +105,15 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 
 func (g *Guard) hearBatch(f *friend, m *keeper.Message) {
 	b := &batch.Batch{Run: m.Run}
-	if body, err := g.secrets.OpenBatch(m); err != nil {
+	body, err := g.secrets.OpenBatch(m)
+	if err != nil {
 		g.catchUp.damaged(f)
-	} else if g.catchUp.Found.Add(b, body, true) {
+		return
+	}
+	if _, _, two := m.Parts(); !two && b.IsOutline(body) {
+		g.catchUp.bare.Add(m.Run)
+	}
+	if g.catchUp.Found.Add(b, body, true) {
 		b.Body = body
 		g.disk.Add(b)
 	}

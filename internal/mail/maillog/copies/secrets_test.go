@@ -1,11 +1,13 @@
 package copies
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -33,5 +35,29 @@ func TestABlankedBatchHasANonceOfItsOwn(t *testing.T) {
 			t.Errorf("%q opens as %q: %v, %v", body, opened, err, misplaced)
 		}
 		earlier += string(m.Sealed)
+	}
+}
+
+func TestBulkOpensOnlyWithItsOwnOutline(t *testing.T) {
+	owner, b := NewSecrets(identity.NewKeys(identity.Seed{1})), &batch.Batch{Run: mark.Run{Mark: mark.Mark{Place: 1, Boot: 1}, Last: 2}}
+	with := func(letter string) []byte {
+		body := batch.AppendRecord(batch.Header{}.Append([]byte{0}, b.Mark), mark.Mark{}, b.Mark, append([]byte{batch.LetterKind}, letter...))
+		return batch.AppendRecord(body, mark.Mark{}, b.Mark, bytes.Repeat([]byte{batch.PouchKind}, 3000))
+	}
+	open := func(outline, bulk []byte) ([]byte, error) {
+		return owner.OpenBatch(&keeper.Message{Run: b.Run, Sealed: keeper.InTwoParts(outline, bulk)})
+	}
+	outline, bulk, _ := owner.sealInParts(b, with("need insulin")).Parts()
+	other, _, _ := owner.sealInParts(b, with("")).Parts()
+	if body, err := open(outline, bulk); err != nil || !bytes.Equal(body, with("need insulin")) {
+		t.Errorf("both parts give %q, %v", body, err)
+	}
+	if body, err := open(outline, nil); err != nil || len(body) > 100 || !b.IsOutline(body) || !bytes.Contains(body, []byte("insulin")) {
+		t.Errorf("the outline gives %q, %v", body, err)
+	}
+	_, mixed := open(other, bulk)
+	_, cut := open(outline, bulk[:len(bulk)-1])
+	if _, changed := open(outline[1:], nil); mixed == nil || cut == nil || changed == nil {
+		t.Error(mixed, cut, changed)
 	}
 }

@@ -74,6 +74,13 @@ func (d *Disk) Add(b *batch.Batch) {
 	d.unwritten, d.unsynced = append(d.unwritten, b), d.unsynced+b.Size
 }
 
+// Fill has the whole of a batch written, of which the disk has the outline. The row has it once it is synced.
+func (d *Disk) Fill(outline *batch.Batch, body []byte) {
+	b := &batch.Batch{Run: outline.Run, Body: body, Size: len(body) + batch.Overhead}
+	b.SetRare().Fills = outline
+	d.Add(b)
+}
+
 // Grew says that the last batch has so many more bytes.
 func (d *Disk) Grew(bytes int) { d.unsynced += bytes }
 
@@ -157,12 +164,11 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 		d.stateSize = len(change.Append[0])
 	}
 	c.firstIndex = index + uint64(len(change.Append))
-	kind := byte(writtenOnDisk)
-	if behind {
-		kind = fetchedOnDisk
-	}
 	for size := 0; len(c.batches) < len(d.unwritten) && size < commitSize; {
-		b := d.unwritten[len(c.batches)]
+		b, kind := d.unwritten[len(c.batches)], byte(writtenOnDisk)
+		if behind || b.Rare().Fills != nil {
+			kind = fetchedOnDisk
+		}
 		c.batches, change.Append, size = append(c.batches, b), append(change.Append, encodeOnDisk(kind, b.Run, b.Body)), size+b.Size
 	}
 	d.inFlight, d.Filling, d.dropBelow, d.droppedAlone = c, nil, 0, false
@@ -184,10 +190,14 @@ func (d *Disk) Synced(now time.Duration, err error, behind bool) {
 	}
 	for i, b := range c.batches {
 		b.Index, d.unsynced = c.firstIndex+uint64(i), d.unsynced-b.Size
-		if behind {
+		switch outline := b.Rare().Fills; {
+		case behind:
 			b.Body = nil
-		} else {
+		case outline == nil:
 			d.row.Places[batch.Durable] = b.Last
+		case outline.Lack == batch.Awaited:
+			d.row.Bytes, d.lastRead = d.row.Bytes+b.Size-outline.Size, nil
+			outline.Index, outline.Size, outline.Lack = b.Index, b.Size, batch.NoLack
 		}
 	}
 	clear(d.unwritten[:len(c.batches)])

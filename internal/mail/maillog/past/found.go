@@ -50,11 +50,17 @@ type Findings struct {
 	Parcels []*batch.Batch
 	Marks   mark.Set
 	Boots   Lineage
+
+	outlines map[mark.Mark]*Finding
 }
 
-// Add reports whether the batch is new.
+// HasOutlines reports whether some batch lacks its bulk.
+func (s *Findings) HasOutlines() bool { return len(s.outlines) > 0 }
+
+// Add reports whether the batch is new, or takes the place of its outline.
 func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
-	if s.Marks.Has(b.Mark) {
+	f := s.outlines[b.Mark]
+	if s.Marks.Has(b.Mark) && (f == nil || b.IsOutline(body)) {
 		return false
 	}
 	b.Size = len(body) + batch.Overhead
@@ -64,8 +70,11 @@ func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
 		return true
 	}
 	h := batch.ReadHeader(wire.NewReader(body), b.Mark)
-	f := &Finding{Batch: b, Header: h, Fetched: fetched}
-	b.Trims, s.List = !h.Floor.None(), append(s.List, f)
+	if delete(s.outlines, b.Mark); f == nil {
+		f = new(Finding)
+		s.List = append(s.List, f)
+	}
+	*f, b.Trims = Finding{Batch: b, Header: h, Fetched: fetched}, !h.Floor.None()
 	spanned, mail := false, false
 	var hauled batch.Rare
 	hauled.Briefs = b.Read(body, func(record batch.Record) bool {
@@ -74,6 +83,12 @@ func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
 			f.carry(record.Mark)
 		}
 		b.Later = b.Later || record.Data[0] == batch.KindLater
+		if record.Data[0] == batch.KindStub {
+			if b.Lack = batch.Awaited; s.outlines == nil {
+				s.outlines = map[mark.Mark]*Finding{}
+			}
+			s.outlines[b.Mark] = f
+		}
 		if record.Data[0] == batch.KindWitnessed {
 			f.witnessed = wire.NewReader(record.Data[1:]).Uvarint()
 		}

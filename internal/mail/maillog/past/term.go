@@ -44,6 +44,9 @@ func (t *Term) Overrules(holder identity.Name, held *Term) bool {
 	return slices.ContainsFunc(t.waivers, func(w waiver) bool { return w.name == holder && !slices.Contains(held.waivers, w) })
 }
 
+// GaveUp reports whether the catch-up that began the term did without a friend.
+func (t *Term) GaveUp(name identity.Name) bool { return slices.Contains(t.waivers, waiver{t.ID, name}) }
+
 // Append encodes the term.
 func (t *Term) Append(b []byte) []byte {
 	b = binary.AppendUvarint(t.Kept.Append(t.Era.Append(t.ID.Append(b))), uint64(len(t.forks)))

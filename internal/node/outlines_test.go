@@ -1,0 +1,219 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+const manyNotes = 100
+
+func nthNote(key mail.NoteKey) mail.Note {
+	return mail.Note{Key: key, Data: bytes.Repeat([]byte{byte(key + 1)}, 9000)}
+}
+
+func (w *towns) notes() (notes []mail.Note, err error) {
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		keys, _ := n.NoteKeys(now)
+		notes, err = n.Notes(now, keys)
+	})
+	for _, note := range notes {
+		if !bytes.Equal(note.Data, nthNote(note.Key).Data) {
+			w.t.Fatalf("note %d has changed", note.Key)
+		}
+	}
+	return notes, err
+}
+
+func (w *towns) getsNotes(want int) {
+	w.t.Helper()
+	w.within(5*time.Minute, "home to be covered", func() bool { return w.Node("home").Status().Mail.Covered })
+	if notes, err := w.notes(); len(notes) != want || err != nil {
+		w.t.Fatalf("it has %d notes, and not %d: %v", len(notes), want, err)
+	}
+}
+
+func (w *towns) dropsNotesFrom(first int) {
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		keys, _ := n.NoteKeys(now)
+		slices.Sort(keys)
+		n.ChangeNotes(now, keys[first:], nil, func(error) {})
+	})
+}
+
+// opensWithoutItsNotes has home lose a disk with more of them than its links carry in a minute.
+func opensWithoutItsNotes(t *testing.T, friends int) *towns {
+	w := twoTowns(t, 1, friends, 64)
+	for key := range mail.NoteKey(manyNotes) {
+		w.Do("home", func(n *node.Node, now time.Duration) {
+			n.ChangeNotes(now, nil, []mail.Note{nthNote(key)}, func(error) {})
+		})
+		w.Run(2 * time.Second)
+	}
+	w.covered("home")
+	w.restart("home", w.Wipe)
+	w.within(resumption/2, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	return w
+}
+
+func TestNotesHoldUpNoCatchUp(t *testing.T) {
+	for name, meanwhile := range map[string]func(w *towns){
+		"mail":                 func(w *towns) { w.become(resumption/3, "delivered", w.write(0, "m1")...) },
+		"power cut":            func(w *towns) { w.CutPower("home"); w.Start("home") },
+		"lost disk":            func(w *towns) { w.restart("home", w.Wipe) },
+		"a friend's lost disk": func(w *towns) { w.restart("h1", w.Wipe) },
+		"a friend is off":      func(w *towns) { w.Kill("h1") },
+		"friends are off for long": func(w *towns) {
+			w.each(w.Kill, "h1", "h2")
+			w.Run(time.Hour)
+			w.each(w.Start, "h1", "h2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := opensWithoutItsNotes(t, 2)
+			w.Run(10 * time.Second)
+			meanwhile(w)
+			if _, err := w.notes(); !errors.Is(err, mail.ErrCatchingUp) || w.Node("home").Status().Mail.Covered {
+				t.Fatalf("it is covered without its notes, or they give %v", err)
+			}
+			w.getsNotes(manyNotes)
+			w.restart("home")
+			w.getsNotes(manyNotes)
+		})
+	}
+}
+
+func TestAFriendThatWasGivenOutlinesGetsTheRest(t *testing.T) {
+	w := opensWithoutItsNotes(t, 2)
+	w.Kill("h2")
+	w.restart("h1", w.Wipe)
+	w.Run(2 * time.Minute)
+	w.Start("h2")
+	w.getsNotes(manyNotes)
+	w.wipeTogether("home", "h2")
+	w.getsNotes(manyNotes)
+}
+
+func TestNotesThatNoFriendHasAreNotWaitedFor(t *testing.T) {
+	w := opensWithoutItsNotes(t, 1)
+	w.restart("h1", w.Wipe)
+	w.getsNotes(0)
+	w.restart("home")
+	w.getsNotes(0)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+}
+
+func TestNoTrimDropsNotesThatAreYetToCome(t *testing.T) {
+	w := opensWithoutItsNotes(t, 2)
+	w.Kill("h2")
+	w.restart("h1", w.Wipe)
+	w.dropsNotesFrom(10)
+	w.Run(20 * time.Minute)
+	w.Start("h2")
+	w.getsNotes(10)
+}
+
+func TestPouchesHoldUpNoCatchUp(t *testing.T) {
+	w := twoTowns(t, 1, 2, 1000)
+	w.CutPower("clinic")
+	var labels []string
+	for i := range 4 {
+		labels = append(labels, fmt.Sprint("m", i))
+		w.entrusts(byCourier(labels[i], 60_000))
+	}
+	w.covered("h1")
+	w.CutPower("h2")
+	for _, friend := range w.linked("h1") {
+		w.Change("h1", friend, func(c *radio.Conditions) { c.KbitPerS = 16 })
+	}
+	w.restart("h1", w.Wipe)
+	w.within(resumption, "h1 to open", func() bool { return w.Node("h1").Status().Mail.CaughtUp })
+	if s := w.Node("h1").Status().Mail; s.Covered || s.Carrying != 0 {
+		t.Errorf("without the pouch, it says %+v", s)
+	}
+	w.turnOf("clinic", 0)
+	w.reads(20*time.Minute, labels...)
+}
+
+func TestAFriendThatIsMetAloneGivesAllAtOnce(t *testing.T) {
+	w := opensWithoutItsNotes(t, 2)
+	w.Kill("h2")
+	w.restart("home", w.Wipe)
+	w.Run(5 * time.Minute)
+	w.Start("h2")
+	w.within(resumption, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	if notes, err := w.notes(); len(notes) != manyNotes {
+		t.Errorf("it has %d notes: %v", len(notes), err)
+	}
+}
+
+func TestACatchUpLeavesNoTrimForLaterThatVoidsAnotherFriendsCopy(t *testing.T) {
+	w := opensWithoutItsNotes(t, 2)
+	w.getsNotes(manyNotes)
+	w.Kill("h2")
+	w.dropsNotesFrom(10)
+	w.Run(5 * time.Minute)
+	w.restart("home", w.Wipe, func(identity.Name) { w.Start("h2") })
+	w.within(10*time.Minute, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	w.restart("h1", w.Wipe)
+	w.getsNotes(10)
+}
+
+func TestAFullDiskIsFreedThoughNotesAreOutOfReach(t *testing.T) {
+	w := opensWithoutItsNotes(t, 2)
+	w.Kill("h2")
+	w.restart("h1", w.Wipe)
+	w.IgnoreInbox("clinic", false)
+	w.Disk("home").SetFree(3 << 19)
+	for _, label := range labels("m", 1, 50) {
+		w.become(resumption, "delivered", w.write(20_000, label)...)
+	}
+}
+
+func TestFreedMailHoldsUpNoCatchUp(t *testing.T) {
+	knownissue.Expect(t, "Freed mail can slow a catch-up")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.flood(4000, func(i int) mail.Offer { return labelled("clinic", fmt.Sprint("m", i), 0) })
+	w.covered("home")
+	for i := 0; w.Node("h1").Status().Mail.KeptBytes < 300_000; i++ {
+		w.become(resumption, "delivered", w.write(10_000, fmt.Sprint("photo", i))...)
+	}
+	w.Change("home", "h1", func(c *radio.Conditions) { c.KbitPerS = 64 })
+	w.restart("home", w.Wipe)
+	w.within(resumption, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+}
+
+// Each fault comes while the notes are still on their way back, and leaves them on some disk.
+func TestDrawnFaultsTakeNoNotesThatAreYetToCome(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, 89} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, dice := opensWithoutItsNotes(t, 2), rand.New(rand.NewPCG(seed, 0))
+			for range 6 {
+				w.Run(time.Duration(dice.IntN(20_000)) * ms)
+				name := []identity.Name{"home", "home", "h1", "h2"}[dice.IntN(4)]
+				w.CutPower(name)
+				if name != "h2" && dice.IntN(2) == 0 {
+					w.Wipe(name)
+				}
+				w.Run(time.Duration(dice.IntN(50_000)) * ms)
+				w.Start(name)
+			}
+			w.getsNotes(manyNotes)
+			w.Run(10 * time.Minute) // for the second copies
+			w.wipeTogether("home", "h2")
+			w.getsNotes(manyNotes)
+		})
+	}
+}

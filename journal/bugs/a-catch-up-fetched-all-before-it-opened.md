@@ -1,0 +1,39 @@
+# A catch-up fetched pouches and history before it opened (F107, KA29)
+
+**Found by** a tester, with `carried_pouches_hold_up_a_catch_up`: 1 MB of pouches kept a courier closed for 88 s at 64 kbit/s. The page's history did the same in the simulator.
+
+**Cause.** Both are records of the log, and a catch-up needed every batch whole.
+
+**Wrong guess.** Three readings had concluded that they need a log of their own, since a batch that is left out is a hole. But no batch need be left out, only some bytes of it.
+
+**Fix.** A batch with 1 KiB or more of such **bulk** is sealed in two parts. Its **outline** has every record and mark, with a stub for each that is bulk.
+A catch-up asks for outlines, and decides exactly as before, so the model was not changed. The open log then fetches the whole batches, in rounds of about half a second.
+
+| Meanwhile | Why |
+|---|---|
+| No trim passes an outline, and it gets no second copy. | Friends would drop the bulk, or seem to have it. |
+| `covered` is false. The pouch is not given, counted or called carried. Reading such a note gets 503. | The node's disk lacks them. |
+| Receipts, erasures, cursors, revocations and the keys of all notes are in the outline. | Answers about mail rest on those. |
+| If all holders are away, another friend gets the outline, and a trim later replaces that. | The batch may have mail too. |
+
+Whole batches are still fetched at once if some friend has no link or is a former one, or if room is short. A bus that meets its friends in turn must take all from each.
+A friend on 9ca07a8 sends whole batches. So does any for a batch that went with patches or found it nearly full, and for one of 9ca07a8.
+
+**Result.** The script's courier reads its own mail after 2.9 s (real processes, one run).
+
+**Cost.** About 45 bytes for each such batch at a friend, and its outline crosses twice. Outlines are about a fortieth of a pouch and a twentieth of short notes, by arithmetic.
+The bulk is on one disk fewer until it is back. It is given up, with a line in the log, if its holders lose it or their cards are removed first.
+So it is if the log must be trimmed for room or memory while they are away or the disk is full. Before, such a node stayed closed.
+
+**A first try** lost notes in 1 of 150 drawn runs, though one friend had kept its disk. Rereading it found two holes.
+- Only memory knew that a friend had been given outlines. A record of the log now says it.
+- A trim that one friend alone had was left for later. If that friend lost its disk too, the other's older copy was void. Such a trim is now fetched whole.
+
+**Tests.** `internal/node/outlines_test.go`, `TestBulkOpensOnlyWithItsOwnOutline`, `FuzzOutline`.
+
+## Still open: freed mail (KA57)
+
+A log may keep 64 bytes of waste for each remembered message, and 384 KiB when it is quiet. `TestFreedMailHoldsUpNoCatchUp` is expected to fail, with 300 kB at 64 kbit/s.
+
+Bodies could be bulk too. But only a replay shows which are live, and that comes after the term is agreed. A live body that then failed to come would be a loss with no doubt.
+Bodies also go to friends as patches, which need one seal. Trimming sooner would [copy all live records more often](../packed-history.md). Neither was built.
