@@ -88,3 +88,17 @@ func TestAnOldHoleRepeatsNoMailWhenALaterTermIsLost(t *testing.T) {
 	r.acknowledges() // it finds the node behind
 	r.has("m1", "m2", "m3")
 }
+
+func TestAFriendsOldDiskWithLostMailIsFetchedOnceTheOthersAreOn(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Snapshot("c1")
+	w.wipeTogether("clinic", "c1", "c2")
+	w.opens("clinic")
+	w.Kill("c2")
+	w.restart("c1", w.Rollback)
+	w.Run(resumption)
+	w.waitsFor("clinic", "c2")
+	w.Start("c2")
+	w.reads(resumption, "m1")
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -49,26 +50,32 @@ func TestNoCallReadsAWholeLargeLog(t *testing.T) {
 	}
 }
 
-func TestNoCallIndexesAWholeLargeLog(t *testing.T) {
-	knownissue.Expect(t, "A node with much stored mail stops relaying for a moment when it opens")
+func TestNoCallIndexesAWholeLargeLog(t *testing.T) { isIndexedInSteps(t, "own") }
+
+func TestNoCallIndexesAWholeLargeOutbox(t *testing.T) {
+	knownissue.Expect(t, "A node with much waiting mail stops relaying for a moment when it opens")
+	isIndexedInSteps(t, "absent")
+}
+
+func isIndexedInSteps(t *testing.T, to identity.Name) {
 	const letters = 50_000
 	r := newRig(t)
 	for i := range letters {
-		if r.own.offer("own", 0, time.Hour); i%1000 == 0 {
+		if r.own.offer(to, 0, time.Hour); i%1000 == 0 {
 			r.run(time.Millisecond)
 		}
 	}
 	r.run(time.Millisecond)
 	box := New(r.now, Config{Self: r.own.box.self, NewImporter: NoImports}, r.own, r.own)
-	indexed := 0
+	var status mail.Status
+	deadlines := false
 	for now := r.now; box.inbox == nil; now++ {
-		var status mail.Status
 		if box.Advance(now); box.loading != nil {
 			box.loading.inbox.Describe(&status)
-			indexed = status.Unread
+			deadlines = box.loading.outbox.HasDeadlines()
 		}
 	}
-	if indexed == 0 {
+	if status.Unread == 0 && !deadlines {
 		t.Errorf("one call indexed all %d letters", letters)
 	}
 }
