@@ -19,9 +19,6 @@ var open = map[string][]string{
 	"A friend's bad disk stops or slows mail": {
 		"new_data_disk_keeps_the_service_from_starting",
 	},
-	"A courier fetches all that it carries before it opens after a lost disk": {
-		"carried_pouches_hold_up_a_catch_up",
-	},
 	"A message that has arrived stays unsettled while no friend of its sender can write": {
 		"read_letter_fails_behind_a_read_only_friend",
 	},
