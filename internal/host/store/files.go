@@ -17,7 +17,8 @@ import (
 // files does all reading and writing, so that tests can fail each step, or cut the power before it.
 type files struct {
 	dir          string
-	spoiledHeads int // see findHeads
+	spoiledHeads int      // see findHeads
+	unreadHeads  []string // the one that it has just passed over, if that may be sound
 	hooks
 }
 

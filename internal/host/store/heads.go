@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
@@ -39,6 +40,9 @@ func (f files) findHeads() files {
 	if file, err := f.openToRead(f.headsPath()); err == nil {
 		file.Close()
 	} else if lost(err) && !errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, syscall.EIO) {
+			f.unreadHeads = []string{f.headsPath()}
+		}
 		f.spoiledHeads++
 	}
 	return f

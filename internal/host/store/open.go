@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -38,6 +40,9 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 	}
 	v := &survey{node: nodeDir, files: findDir(nodeDir, hooks).findHeads(), resume: resume}
 	if err := v.run(); err != nil {
+		return nil, explain(err)
+	}
+	if err := v.confirmDamage(); err != nil {
 		return nil, explain(err)
 	}
 	if unproven = unproven && !v.ownEarlier(); !unproven {
@@ -89,7 +94,7 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 	})
 
 	err = s.space.with(headsSize, s.secure)
-	if errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrPermission) || v.unread != nil && errors.Is(err, syscall.EIO) {
 		s.Close()
 		return nil, explain(err)
 	}
@@ -133,6 +138,9 @@ func (v *survey) secure(h *heads) error {
 	f := v.files
 	if err := v.samePlace(); err != nil {
 		return err
+	}
+	if v.healed() {
+		return fmt.Errorf("%w: %w", errInDoubt, errUnread)
 	}
 	if err := f.makeDir(f.dir); err != nil {
 		return err

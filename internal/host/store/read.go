@@ -123,6 +123,8 @@ func (c *cursor) read(f files, seg segment, index uint64) (record []byte, err er
 	for {
 		l, _, err := c.next()
 		switch {
+		case err == io.EOF && c.unreadable:
+			return nil, errUnread
 		case err == io.EOF:
 			return nil, errDamaged
 		case err != nil:

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"harborline.example/voltmesh/internal/disk"
 )
@@ -75,7 +76,7 @@ type result struct {
 func (s *Store) Origin() disk.Origin { return s.origin }
 
 // Damage describes damage that was found, or is empty. That to a friend's log neither breaks the store nor makes it suspect: its
-// records read as absent, which is all that a keeper needs to know.
+// records read as absent, which is all that a keeper needs to know. Only an opening can take an I/O error for damage.
 func (s *Store) Damage() string { return s.damage }
 
 // InMemory reports whether a power cut erases the store.
@@ -114,7 +115,7 @@ func (s *Store) Read(name string, index uint64) []byte {
 	}
 	if err != nil {
 		err = fmt.Errorf("record %d of the log %s cannot be read: %w", index, name, err)
-		if name != disk.Own && (lost(err) || errors.Is(err, errDamaged)) {
+		if name != disk.Own && (lost(err) && !errors.Is(err, syscall.EIO) || errors.Is(err, errDamaged)) {
 			s.damage = cmp.Or(s.damage, err.Error())
 		} else {
 			s.fail(err)

@@ -40,6 +40,9 @@ type survey struct {
 	damage    string // the first that was found, unless that was only to a friend's log
 	ownDamage bool   // the own log may lack something
 
+	unread   []string // the paths that gave an I/O error; see unread.go
+	readSome bool     // of the heads or the records
+
 	scanner scanner
 }
 
@@ -74,7 +77,10 @@ func (f files) readHeads(path string) ([]byte, error) {
 func (v *survey) run() error {
 	v.place, _ = os.Stat(v.files.dir) // what is wrong with it shows below
 	v.cold = v.files.writtenBeforeBoot()
+	v.unread = v.files.unreadHeads
 	image, err := v.files.readHeads(v.files.headsPath())
+	v.noteUnread(v.files.headsPath(), err)
+	v.readSome = len(image) > 0
 	if err != nil && !lost(err) {
 		return err
 	}
@@ -135,6 +141,8 @@ func (v *survey) list() error {
 			seg.size = info.Size()
 		} else if seg.gone = true; !lost(err) {
 			return err
+		} else {
+			v.noteUnread(v.files.path(seg.name), err)
 		}
 		l, known := v.logs[name]
 		if !known || l.generation < generation {
@@ -189,7 +197,10 @@ func (v *survey) check(l log, h head) (log, error) {
 		if err != nil && !lost(err) {
 			return l, err
 		}
-		seg.gone = seg.gone || err != nil
+		if seg.gone = seg.gone || err != nil; seg.unreadable {
+			err = errUnread
+		}
+		v.noteUnread(v.files.path(seg.name), err)
 		if reached := max(l.next, seg.first); i == len(l.segments)-1 && (seg.gone || seg.unreadable) && reached >= h.next {
 			synced = reached + 1 // the head may lag, and nobody can tell what lay there
 		}
@@ -242,6 +253,7 @@ func (v *survey) scan(seg *segment, visit func(r label, block int64)) error {
 			return err
 		}
 		if v.scanner.whole(r, nil) {
+			v.readSome = true
 			visit(r, block)
 		}
 	}
