@@ -38,6 +38,9 @@ func (m *Memory) Span(log string) (first, next uint64) {
 // Withholds implements Disk. A crash decides the fate of every write, so none is left in doubt.
 func (m *Memory) Withholds(string) bool { return false }
 
+// Withheld implements Disk.
+func (m *Memory) Withheld(string) [][]byte { return nil }
+
 // Read implements Disk.
 func (m *Memory) Read(log string, index uint64) []byte {
 	if first, next := m.Span(log); first <= index && index < next {

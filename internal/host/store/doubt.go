@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -16,6 +15,7 @@ import (
 // disk mended breaks the store instead, and the next opening takes what is there.
 func (s *Store) withhold(v *survey) {
 	var doubtful []end
+	s.withheld = map[string][][]byte{}
 	for _, end := range v.ends {
 		l := s.logs[end.log]
 		// The header stops saying that the node has never run once its first write is synced.
@@ -23,10 +23,11 @@ func (s *Store) withhold(v *survey) {
 		if v.cold || end.synced >= l.next || firstEver && v.header.cause == trusted {
 			continue
 		}
+		records := s.unproven(end, l.next) // the page cache is about to forget them
 		if next := v.onDisk(end); next < l.next {
 			l.next = next
 			s.logs[end.log], doubtful = l, append(doubtful, end)
-			s.withheld = append(s.withheld, end.log)
+			s.withheld[end.log] = records[min(uint64(len(records)), next-end.synced):]
 			s.origin.New = s.origin.New || firstEver && l.empty()
 		}
 	}
@@ -46,11 +47,31 @@ func (s *Store) withhold(v *survey) {
 	}
 }
 
+// unproven returns a log's records from the first that is not known to be synced, or nil.
+func (s *Store) unproven(end end, next uint64) (records [][]byte) {
+	var c cursor
+	defer c.close()
+	for index := end.synced; index < next; index++ {
+		record, err := c.read(s.files, end.segment, index)
+		if err != nil {
+			return nil
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
 // OwnInDoubt reports whether the own log has records that reads do not show, and that a later opening may.
 func (s *Store) OwnInDoubt() bool { return s.Withholds(disk.Own) }
 
 // Withholds implements [disk.Disk].
-func (s *Store) Withholds(log string) bool { return slices.Contains(s.withheld, log) }
+func (s *Store) Withholds(log string) bool {
+	_, some := s.withheld[log]
+	return some
+}
+
+// Withheld implements [disk.Disk].
+func (s *Store) Withheld(log string) [][]byte { return s.withheld[log] }
 
 // Confirmed is how far an opening of a store has said that its logs are synced.
 type Confirmed struct {
@@ -70,7 +91,7 @@ func (s *Store) Confirmed() Confirmed {
 // CheckWithheld fails if a write that is withheld may have been confirmed, as after a power cut that kept its head from
 // the disk. Only what this process has seen of the opening before can rule that out. Nothing may be answered from such a store.
 func (s *Store) CheckWithheld(before Confirmed) error {
-	for _, name := range s.withheld {
+	for name := range s.withheld {
 		if before.stamp != s.heads.header.stamp || before.next[name] > s.logs[name].next {
 			return explain(fmt.Errorf("its last write may not be on the disk, which cannot be synced: %w", syscall.EROFS))
 		}

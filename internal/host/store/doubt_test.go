@@ -30,6 +30,9 @@ func TestARecordThatCannotBeSyncedIsWithheldUntilItCan(t *testing.T) {
 			if got := contentOf(r, log); !got.equal(content{1, [][]byte{synced}}) || r.Read(log, 2) != nil {
 				t.Fatalf("%s shows %v, and only one record was synced", log, got)
 			}
+			if got := r.Withheld(log); len(got) != 1 || string(got[0]) != string(doubtful) {
+				t.Errorf("%s withholds %q", log, got)
+			}
 			if r.OwnInDoubt() != (log == disk.Own) {
 				t.Errorf("with a record of %s withheld, OwnInDoubt is %v", log, r.OwnInDoubt())
 			}

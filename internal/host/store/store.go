@@ -38,7 +38,7 @@ type Store struct {
 	inMemory bool
 	stats    Stats
 
-	withheld []string // the logs; see withhold
+	withheld map[string][][]byte // by log; see withhold
 
 	logs     map[string]log
 	inFlight map[string]*result

@@ -21,6 +21,11 @@ func (s *shelf) unsynced(yield func(mark.Run, []byte) bool) {
 			}
 		}
 	}
+	for _, record := range s.withheld {
+		if m, err := ParseMessage(record); err == nil && m.Verb == Batch && !yield(m.Run, record) {
+			return
+		}
+	}
 }
 
 // noteEnd takes a write that has ended. One that succeeds replaces whatever an earlier one has left.
