@@ -17,7 +17,8 @@ const (
 	leastTrayBytes = 32 << 10
 	allTraysBytes  = maxBytes / 2
 	// What was already on its way is taken up to this.
-	overdrawnBytes = 4 * trayBytes
+	overdrawnBytes    = 4 * trayBytes
+	allOverdrawnBytes = allTraysBytes + overdrawnBytes
 	// Toward trayBytes, each of her entries counts as its body and this, so that short ones cannot take the node's memory.
 	trayOverhead = 2 << 10
 	// A node that is short of room shows a tray as this full at most. Her page then frees what she has read, and warns of nothing.
@@ -146,7 +147,7 @@ func (in *Inbox) fits(now time.Duration, e *entry) bool {
 }
 
 func (in *Inbox) takes(tray mail.Tray, postmarked bool) bool {
-	return in.trayUsed(tray) < 1 || postmarked && tray != mail.PorterTray && in.trays.fills[tray].charged() < overdrawnBytes
+	return in.trayUsed(tray) < 1 || postmarked && tray != mail.PorterTray && in.trays.fills[tray].charged() < overdrawnBytes && in.trays.personal < allOverdrawnBytes
 }
 
 // roomReport answers a sender that asks before a letter for a person leaves.

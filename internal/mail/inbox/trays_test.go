@@ -40,3 +40,15 @@ func TestShortTextsFillNoTray(t *testing.T) {
 		t.Errorf("0.7 MB in all trays make one %.2f full", used)
 	}
 }
+
+func TestOverdrawnTraysLeaveRoomForTheOwner(t *testing.T) {
+	in := newScript(t).in
+	for tray := mail.Tray(7); tray < 27; tray++ {
+		for in.takes(tray, true) {
+			in.countEntry(&verdict{from: in.source("far"), tray: tray, size: mail.MaxBody}, 1)
+		}
+	}
+	if in.bytes > maxBytes*3/4 {
+		t.Errorf("they take %d MiB", in.bytes>>20)
+	}
+}
