@@ -74,7 +74,7 @@ func heap() int {
 func (h *home) restart() (running, starting int) {
 	h.town.run(time.Second)
 	running = heap()
-	h.box = nil
+	h.box, h.rosters = nil, nil
 	without := heap()
 	h.boot()
 	for h.town.run(0); !h.status().CaughtUp; h.town.run(max(0, h.next-h.town.now)) {

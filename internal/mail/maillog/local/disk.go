@@ -18,6 +18,7 @@ type Disk struct {
 	Restate   bool              // set by whoever changes that
 	Replace   map[uint64][]byte // for one write, with no retry; see [disk.Write]
 	Boots     past.Lineage      // of the present term
+	Moving    []*batch.Batch    // to the end of the disk, until that is synced
 	Filling   *batch.Batch      // the last batch, while it can take more records
 	FillUntil time.Duration     // that batch alone is no cause for a write before this
 
@@ -114,6 +115,7 @@ func (d *Disk) RememberBy(at time.Duration) {
 
 type commit struct {
 	batches    []*batch.Batch
+	moved      []*batch.Batch
 	firstIndex uint64
 	restates   bool
 	replaces   bool // so only another write can show that a failure has passed
@@ -140,6 +142,9 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 		change := disk.Write{Replace: d.Replace, Provisional: provisional}
 		d.inFlight, d.committedAt, d.Replace = &commit{replaces: true}, now, nil
 		d.host.Commit(disk.Own, change)
+		return d.noteAt
+	case d.Moving != nil && d.inFlight == nil && !d.failing && d.dropBelow == 0:
+		d.commitMove(now, provisional)
 		return d.noteAt
 	case d.inFlight != nil || len(d.unwritten) == 0 && !d.Restate:
 		return d.noteAt
@@ -180,6 +185,9 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 func (d *Disk) Synced(now time.Duration, err error, behind bool) {
 	c := d.inFlight
 	d.inFlight, d.failing = nil, err != nil || d.droppedAlone
+	if c.moved != nil {
+		d.endMove(c, err)
+	}
 	if err != nil {
 		d.Restate, d.retryAt = d.Restate || c.restates || c.replaces, now+retryAfter
 		d.dropBelow = max(d.dropBelow, c.dropBelow)
@@ -206,7 +214,7 @@ func (d *Disk) Synced(now time.Duration, err error, behind bool) {
 
 // Abandon forgets the batches that are not yet on their way to the disk. Nobody has heard of them.
 func (d *Disk) Abandon() {
-	d.scanner, d.Replace = nil, nil
+	d.scanner, d.Replace, d.Moving = nil, nil, nil
 	d.unwritten, d.unsynced, d.Filling, d.dropBelow, d.noteAt = nil, 0, nil, 0, wire.Never
 	if d.inFlight != nil {
 		d.inFlight.batches, d.inFlight.dropBelow = nil, 0
