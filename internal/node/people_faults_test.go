@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/people"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
@@ -92,6 +93,15 @@ func TestAReceiptTellsOfAFullTray(t *testing.T) {
 		w.become(resumption, "expired", ids[0])
 		w.become(resumption, "delivered", ids[1])
 	})
+}
+
+func TestMailForATrayThatIsOverdrawnAllTheWayWaitsForItsDeadline(t *testing.T) {
+	knownissue.Expect(t, "Mail for a full person can still fail early")
+	w, ids := behindAFullTray(t, 1, "")
+	w.Start("home")
+	w.become(2*resumption, "delivered", ids[1])
+	w.Run(resumption)
+	w.become(0, "pending", ids[0])
 }
 
 func TestAFullTrayHoldsUpNoCarriedMail(t *testing.T) {

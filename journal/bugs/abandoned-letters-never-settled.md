@@ -8,3 +8,5 @@
 - **Weighed:** refusing new mail instead would let dead names stop a node for good. Saying `unknown` where the answer proves nothing would break the promise that lack of room never causes it.
 - **A second step:** the outcome of a letter that left now names its era (verdict 0x7b), so a refusal in that era proves `expired`. Before, that held only for a destination that had never lost its history. A letter that asked for couriers and was given to none is shelved like any other. With `couriers = true`, none had been.
 - **Left unconfirmed:** an alert's letter, one that a courier may have, one with a receipt or a refusal, one from before a blind catch-up or a fork, and one that an earlier release gave up. So is one that may have left, if its destination has forgotten the verdict or has since lost its history. To judge those, a row would need most of what the letter had in memory: its couriers and their recall, its tickets, its alert's tally. To keep the verdict, shelved letters would have to hold back `oldest`, which moves the lack of room to the destination.
+- **A third step:** shelved letters now do hold back `oldest`, unless the destination is crowded, since it can [pack its verdicts](ka27-verdicts-were-kept-whole.md). One with a refusal is asked about too. Tests: `TestANameKeepsItsVerdictsForShelvedLetters`, `TestAShelvedLetterThatWasStoppedSettles`. The other kinds stay open, and `TestAShelvedLetterThatACourierHadSettles` shows one.
+- **Found again by** a tester (a model), with `shelved_letter_that_never_left_stays_unconfirmed`: a restart and one later letter were enough. The third step cures that.

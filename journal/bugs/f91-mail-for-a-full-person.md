@@ -31,3 +31,6 @@ One that has waited is written and copied a second time.
 - Her letters still fail early, if other mail is behind them, where her node runs 9ca07a8 or her tray has 16 MiB. A sender on 9ca07a8 cancels as before.
 - Ends that never meet cannot ask for room. Her waiting letters go one a trip, and offers are refused only while some wait.
 - If the sender loses history or forks while letters are aside, they are only asked about, and fail. A later one of hers may have gone.
+
+**Later.** Letters that are aside now [outlast a restore](a-letter-in-a-siding-had-no-place.md). The early failure of those that have left stays, and `TestMailForATrayThatIsOverdrawnAllTheWayWaitsForItsDeadline` shows it. Two cures were reasoned, and not built.
+A bar on each of hers would let them step aside, but pouches carry no bars, and a plain query that meets a bar refuses the letter for good. New numbers for her neighbours' letters would double those that have no key.

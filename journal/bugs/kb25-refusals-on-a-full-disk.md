@@ -9,3 +9,4 @@
   outcome is safe, lets an image of the sender deliver a letter that was `expired`. A settled range in the request and in the verdict's record is sound, and was not built for lack of time.
 - **Also only reasoned.** The sender could expire letters that never left by its own friends' word, as an alert does. That gives a false `expired` for a repeated key which it has forgotten, and thousands of outcomes make it forget.
   Taking the waiting letter into the reserve helps only if no second one waits, and otherwise leaves less room for refusals.
+- **Fixed since** by [packing the verdicts](ka27-verdicts-were-kept-whole.md).

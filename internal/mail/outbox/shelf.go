@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -62,6 +63,7 @@ func readLeftIn(r *wire.Reader, v letter.Verdict) mark.Term {
 type shelf struct {
 	o *Outbox
 	roster[*destination]
+	lowest   map[*destination]mark.Mark // from this number on, a name must keep its verdicts for shelved letters
 	recalled []recall
 	due      bool      // there may be more to recall
 	after    mark.Mark // the key of the last
@@ -82,7 +84,7 @@ type recall struct {
 // verdictFor is abandoned if an answer could not be judged without more than a row has.
 func (s *shelf) verdictFor(now time.Duration, m *message) letter.Verdict {
 	switch o := s.o; {
-	case m.shared != 0 || m.stopped || !m.receipt.None() || m.standing != inPlace || o.Origins[m.tag] != nil || o.carrier.Stage(m) == Carried:
+	case m.shared != 0 || !m.receipt.None() || m.standing != inPlace || o.Origins[m.tag] != nil || o.carrier.Stage(m) == Carried:
 		return abandoned
 	case m.tag.Keyed() && o.mayLackKeys() || m.left && !o.orphan(now, m).Since.None():
 		return shelvedLeft
@@ -105,12 +107,15 @@ func (s *shelf) count(now time.Duration, row int, by int32) {
 	if !s.holds(row) {
 		return
 	}
-	d := s.o.ledger.to(row)
+	d, number := s.o.ledger.to(row), s.o.ledger.finals.number(row)
 	if d.shelf.letters += by; by < 0 {
-		s.withdraw(s.o.ledger.finals.number(row))
+		s.withdraw(number)
+	} else if s.o.ledger.finals.Shared(row).verdict != shelvedUnseen {
+		s.lowest[d] = mark.Min(cmp.Or(s.lowest[d], number), number)
 	}
 	switch {
 	case d.shelf.letters == 0:
+		delete(s.lowest, d)
 		if d.shelf = (shelving{}); s.byID[d.name.ID()] == d && s.drop(d.name.ID()) {
 			s.o.Office.Unwatch(s)
 		}
@@ -118,6 +123,14 @@ func (s *shelf) count(now time.Duration, row int, by int32) {
 		s.o.Office.Watch(now, s)
 	}
 	s.due = s.due || d.shelf.listed || d.shelf.heard
+}
+
+// holdBack lowers a name's oldest, which may be none. A crowded name must be able to forget.
+func (s *shelf) holdBack(d *destination, oldest mark.Mark) mark.Mark {
+	if lowest, some := s.lowest[d]; some && !d.crowded {
+		return mark.Min(cmp.Or(oldest, lowest), lowest)
+	}
+	return oldest
 }
 
 func (s *shelf) SetListed(_ time.Duration, id wire.ID, listed bool) {

@@ -140,11 +140,39 @@ func TestAShelvedLetterThatAskedForCouriersExpiresUnlessOneHadIt(t *testing.T) {
 }
 
 func TestAShelvedLetterThatWasStoppedSettles(t *testing.T) {
-	knownissue.Expect(t, "A shelved message can stay unconfirmed")
 	s := newScript(t)
 	s.offer(1, 1, time.Second)
 	s.Wait(2 * time.Second)
 	s.say(letter.Stopped, 1)
+	s.shelveAll()
+	s.farReturns()
+	s.say(letter.Refused, 1)
+	s.Wait(time.Second)
+	s.outcomes("1 unconfirmed, 1 expired")
+}
+
+func TestANameKeepsItsVerdictsForShelvedLetters(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 1, time.Second)
+	number := s.o.unsettled[0].number
+	s.shelveAll()
+	s.offer(1, 1, time.Hour)
+	far := s.o.ledger.to(0)
+	if oldest := s.o.oldest(far); oldest != number {
+		t.Errorf("it may forget all below %v, and %v is shelved", oldest, number)
+	}
+	s.farReturns()
+	s.say(letter.Refused, 1)
+	if s.Wait(time.Second); !number.Less(s.o.oldest(far)) {
+		t.Error("it may still forget nothing")
+	}
+}
+
+func TestAShelvedLetterThatACourierHadSettles(t *testing.T) {
+	knownissue.Expect(t, "A shelved message can stay unconfirmed")
+	s := newScript(t)
+	s.o.SetCarrier(atStage{stage: Carried})
+	s.offer(1, 1, time.Second)
 	s.shelveAll()
 	s.farReturns()
 	s.say(letter.Refused, 1)
