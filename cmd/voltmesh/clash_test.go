@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
@@ -70,7 +69,7 @@ func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
 }
 
 func TestARestoredAuthoritysRevocationOutlastsTheKeysThatItForgot(t *testing.T) {
-	knownissue.Expect(t, "A restored authority's revocation can be overruled")
+	t.Parallel()
 	authority := newAuthority(t)
 	hub := enroll(authority, "hub")
 	enroll(authority, "clinic")
@@ -81,4 +80,39 @@ func TestARestoredAuthoritysRevocationOutlastsTheKeysThatItForgot(t *testing.T) 
 	if _, _, err := hub.try("", "announce", stolen); err == nil {
 		t.Error("keys from before the revocation have the name")
 	}
+}
+
+func TestARepeatedRevocationShutsOutForgottenKeysOnceItsNodeIsLinked(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	hub, far := enroll(authority, "hub"), enroll(authority, "far")
+	befriend(hub, far)
+	befriend(hub, enroll(authority, "clinic"))
+	far.do("announce", authority.do("network", "revoke", "clinic"))
+	backup := place{t, t.TempDir()}
+	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	hub.start()
+	replaceClinic(authority, hub).start()
+	hub.log.awaits(t, "the link to clinic is up")
+
+	far.do("announce", backup.do("network", "revoke", "clinic"))
+	far.start()
+	hub.log.awaits(t, "has revoked clinic")
+}
+
+func TestAnAuthorityOverrulesWhatItIssuedWithAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	hub := enroll(authority, "hub")
+	enroll(authority, "clinic")
+	backup := place{t, t.TempDir()}
+	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	replace := func() string {
+		return backup.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic"))
+	}
+	hub.do("announce", authority.do("network", "revoke", "clinic", "--after", "9000000000000000"))
+	const remedy = "network revoke clinic --generation 1 --after 9000000000000001"
+	hub.refuses(remedy, "announce", replace())
+	backup.do(strings.Fields(remedy)...)
+	hub.do("announce", replace())
 }

@@ -15,6 +15,7 @@ import (
 
 func revokeCommand() *cobra.Command {
 	var reached uint8
+	var after int64
 	cmd := leaf("revoke NAME", "Take a name from its keys for good, and print the notice", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
 		name, err := identity.ParseName(args[0])
 		if err != nil {
@@ -23,7 +24,7 @@ func revokeCommand() *cobra.Command {
 		if reached > identity.LastGeneration {
 			return fmt.Errorf("--generation is at most %d", identity.LastGeneration)
 		}
-		notice, err := folder.Revoke(dir, name, identity.Generation(reached))
+		notice, err := folder.Revoke(dir, name, identity.Generation(reached), uint64(max(after, 0)))
 		if err != nil {
 			return err
 		}
@@ -31,6 +32,7 @@ func revokeCommand() *cobra.Command {
 		return say("%s", notice)
 	})
 	cmd.Flags().Uint8Var(&reached, "generation", 0, "after a restore of the authority, the `NUMBER` that a node asks for")
+	cmd.Flags().Int64Var(&after, "after", 0, "with --generation, the second `NUMBER` if the node gives one")
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	return cmd
 }
@@ -85,13 +87,17 @@ func announceNotice(n folder.Node, dir string, notice identity.Notice) error {
 	if err != nil {
 		return err
 	}
+	then := either(notice.Revokes(), "announce what that prints", "replace the key once more")
 	switch held := set.Of(notice.Name); {
-	case !slices.Contains(held, notice) && !(notice.Revokes() && set.Revoked(notice.Name)):
-		return fmt.Errorf("this node has a later notice, which stands: %s %s. If the one that you gave is new, the authority has gone back to a backup: %s there, and %s",
-			notice.Name, either(set.Revoked(notice.Name), "is revoked", "has other keys"), held[0].Remedy(), either(notice.Revokes(), "announce what that prints", "replace the key once more"))
-	case len(held) > 1:
+	case set.Tied(notice.Name) && (notice.Revokes() || notice.Generation == held[0].Generation):
 		return fmt.Errorf("the authority has given %s to two keys, and neither has it now: replace it once more", notice.Name)
-	case notice == n.Membership.Notice:
+	case set.Revoked(notice.Name) && !held[0].Revokes():
+		return fmt.Errorf("the authority has gone back to a backup, and forgotten keys of %s. No keys have that name now, except at nodes of earlier releases: %s there, and %s",
+			notice.Name, set.Remedy(notice.Name), then)
+	case !held[0].Is(notice) && !(notice.Revokes() && held[0].Revokes()):
+		return fmt.Errorf("this node has a later notice, which stands: %s %s. If the one that you gave is new, the authority has gone back to a backup: %s there, and %s",
+			notice.Name, either(set.Revoked(notice.Name), "is revoked", "has other keys"), set.Remedy(notice.Name), then)
+	case notice.Is(n.Membership.Notice):
 		note("This is the node's own notice, which it shows to its friends by itself. To learn whether they take it, announce it at one of them.")
 	default:
 		note("%s %s. %s", notice.Name, either(notice.Revokes(), "is revoked", "has new keys"), spreading(dir))

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
@@ -45,10 +46,12 @@ func (d *daemon) announce(now time.Duration, set *identity.Notices) {
 
 func (h host) Noticed(notice identity.Notice) {
 	d := h.d
+	had, revoked := slices.ContainsFunc(d.notices.set.Of(notice.Name), notice.Is), d.notices.set.Revoked(notice.Name)
 	if news, _ := d.notices.set.Add(notice); !news {
 		return
 	}
 	switch own := d.settings.Membership.Certificate; {
+	case revoked == d.notices.set.Revoked(notice.Name) && (had || notice.Generation < d.notices.set.Generation(notice.Name)): // only a date is new
 	case notice.Name == own.Name && d.notices.set.Overrule(own):
 		d.log.Printf("the authority has taken the name %s from this node's keys", own.Name)
 	case d.notices.set.Revoked(notice.Name):

@@ -33,6 +33,7 @@ const (
 	cardKind        kind = "card"
 	noticeKind      kind = "notice"
 	permitKind      kind = "permit"
+	dateKind        kind = "date" // only at the end of another
 
 	// anyKind is a pattern.
 	anyKind = "(" + requestKind + "|" + certificateKind + "|" + cardKind + "|" + noticeKind + "|" + permitKind + ")"

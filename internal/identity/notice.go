@@ -15,7 +15,9 @@ const (
 	LastGeneration = 63
 	// MaxNoticed is the most names of a network that can have been replaced or revoked.
 	MaxNoticed = 8192
-	// MaxNotice is the length of the longest encoded notice.
+	// MaxOfName is the most notices that are kept for a name.
+	MaxOfName = 3
+	// MaxNotice is the length of the longest encoded notice, without its date.
 	MaxNotice = MaxCertificate + 1
 
 	noticePurpose = "voltmesh notice 1"
@@ -31,6 +33,7 @@ type Notice struct {
 	Generation Generation
 	Keys       PublicKeys // zero if those of that generation are revoked
 	Signature  Signature
+	Date       Date // zero if 9ca07a8 has issued it or passed it on
 }
 
 // IssueNotice makes a notice with the authority's keys.
@@ -42,16 +45,12 @@ func IssueNotice(authority Keys, name Name, generation Generation, keys PublicKe
 
 // IssuedBy reports whether that authority signed the notice.
 func (n Notice) IssuedBy(authority VerifyKey) bool {
-	return authority.Verify(noticePurpose, n.appendClaim(nil), n.Signature)
+	return authority.Verify(noticePurpose, n.appendClaim(nil), n.Signature) &&
+		(n.Date == Date{} || authority.Verify(datePurpose, n.dateClaim(), n.Date.Signature))
 }
 
 // Revokes reports whether the notice leaves its name with no keys.
 func (n Notice) Revokes() bool { return n.Keys == PublicKeys{} }
-
-// Remedy says how an authority that has forgotten the notice can overrule it.
-func (n Notice) Remedy() string {
-	return fmt.Sprintf(`run "voltmesh network revoke %s --generation %d"`, n.Name, n.Generation)
-}
 
 // rank is higher for a later notice of the same name.
 func (n Notice) rank() int { return 2*int(n.Generation) + int(wire.Bit(n.Revokes(), 1)) }
@@ -60,7 +59,7 @@ func (n Notice) appendClaim(b []byte) []byte {
 	return append(Certificate{Name: n.Name, Keys: n.Keys}.appendClaim(b), byte(n.Generation))
 }
 
-// Append encodes the notice.
+// Append encodes the notice, without its date.
 func (n Notice) Append(b []byte) []byte { return append(n.appendClaim(b), n.Signature[:]...) }
 
 // ReadNotice decodes a notice. It does not check the signature.
@@ -76,12 +75,13 @@ func ReadNotice(r *wire.Reader) (n Notice) {
 }
 
 // String is the notice as one line.
-func (n Notice) String() string { return noticeKind.format(n.Append(nil)) }
+func (n Notice) String() string { return noticeKind.format(n.Append(nil)) + n.Date.suffix() }
 
 // ParseNotice finds a notice in text, or else that of a certificate which replaces another. It does not check who signed it.
 func ParseNotice(text string) (n Notice, err error) {
 	if err = noticeKind.parse(text, func(r *wire.Reader) { n = ReadNotice(r) }); err == nil {
-		return n, nil
+		n.Date, err = dateAfter(n.String(), text)
+		return n, err
 	}
 	switch m, other := ParseMembership(text); {
 	case other != nil:
@@ -96,7 +96,8 @@ func ParseNotice(text string) (n Notice, err error) {
 // Notices are the latest that a node has seen for each name. They come out the same in whatever order they are added.
 //
 // An authority that has gone back to a backup may give one generation to two keys. Both notices are then kept, and
-// neither key has the name: mail tells keys apart only by their generations.
+// neither key has the name: mail tells keys apart only by their generations. Nor has any key the name if a notice
+// of a lower generation has a later date.
 //
 // A nil *Notices is empty.
 type Notices struct {
@@ -119,13 +120,7 @@ var (
 // Add reports whether the notice is news. It checks the signature only then.
 func (s *Notices) Add(n Notice) (news bool, err error) {
 	had := s.byName[n.Name]
-	list := append(slices.Clone(had), n)
-	slices.SortFunc(list, func(a, b Notice) int {
-		return cmp.Or(cmp.Compare(b.rank(), a.rank()), bytes.Compare(a.Signature[:], b.Signature[:]))
-	})
-	if list = list[:min(len(list), 2)]; list[len(list)-1].rank() < list[0].rank() {
-		list = list[:1]
-	}
+	list := worthKeeping(append(slices.Clone(had), n))
 	switch {
 	case slices.Contains(had, n) || !slices.Contains(list, n):
 		return false, nil
@@ -140,6 +135,33 @@ func (s *Notices) Add(n Notice) (news bool, err error) {
 	return true, nil
 }
 
+// worthKeeping leaves the one or two of the highest rank, and then the one with the latest date.
+func worthKeeping(list []Notice) []Notice {
+	byDate := func(a, b Notice) int { return cmp.Compare(a.Date.Micros, b.Date.Micros) }
+	slices.SortStableFunc(list, func(a, b Notice) int {
+		return cmp.Or(cmp.Compare(b.rank(), a.rank()), bytes.Compare(a.Signature[:], b.Signature[:]), byDate(b, a))
+	})
+	list = slices.CompactFunc(list, Notice.Is)
+	kept := []Notice{list[0]}
+	if tied(list) {
+		kept = append(kept, list[1])
+	}
+	if latest := slices.MaxFunc(list, byDate); !slices.Contains(kept, latest) {
+		kept = append(kept, latest)
+	}
+	return kept
+}
+
+func tied(list []Notice) bool { return len(list) > 1 && list[0].rank() == list[1].rank() }
+
+// LatestDate is the highest among the notices, or 0.
+func LatestDate(list []Notice) (micros uint64) {
+	for _, n := range list {
+		micros = max(micros, n.Date.Micros)
+	}
+	return micros
+}
+
 // Names lists those that have a notice. The caller does not change it.
 func (s *Notices) Names() []Name {
 	if s == nil {
@@ -148,7 +170,7 @@ func (s *Notices) Names() []Name {
 	return s.names
 }
 
-// Of returns a name's notices: none, one, or two that clash. The caller does not change them.
+// Of returns a name's notices, with the highest generation first. The caller does not change them.
 func (s *Notices) Of(name Name) []Notice {
 	if s == nil {
 		return nil
@@ -175,7 +197,25 @@ func (s *Notices) Generation(name Name) Generation {
 // Revoked reports whether no keys have that name.
 func (s *Notices) Revoked(name Name) bool {
 	list := s.Of(name)
-	return len(list) > 1 || len(list) == 1 && list[0].Revokes()
+	return list != nil && (list[0].Revokes() || tied(list) || s.outdated(name))
+}
+
+// Tied reports whether two keys have the name's highest generation.
+func (s *Notices) Tied(name Name) bool { return tied(s.Of(name)) }
+
+// outdated reports whether the name's highest notice is known not to be its latest. One with no date may well be.
+func (s *Notices) outdated(name Name) bool {
+	list := s.Of(name)
+	return list[0].Date != Date{} && list[0].Date.Micros < LatestDate(list)
+}
+
+// Remedy says how an authority that has forgotten a name's notices can overrule them, whatever its clock says.
+func (s *Notices) Remedy(name Name) string {
+	list, after := s.Of(name), ""
+	if s.outdated(name) {
+		after = fmt.Sprint(" --after ", LatestDate(list))
+	}
+	return fmt.Sprintf(`run "voltmesh network revoke %s --generation %d%s"`, name, list[0].Generation, after)
 }
 
 // Overrule reports whether the certificate's keys have lost their name.

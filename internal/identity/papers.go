@@ -60,7 +60,9 @@ type Membership struct {
 }
 
 // String is the certificate as one line.
-func (m Membership) String() string { return certificateKind.format(m.appendNotice(m.append(nil))) }
+func (m Membership) String() string {
+	return certificateKind.format(m.appendNotice(m.append(nil))) + m.Notice.Date.suffix()
+}
 
 // ParseMembership finds a certificate in text and checks that the network it names has signed it.
 func ParseMembership(text string) (Membership, error) {
@@ -69,6 +71,9 @@ func ParseMembership(text string) (Membership, error) {
 		m.read(r)
 		m.readNotice(r)
 	})
+	if err == nil && m.Notice != (Notice{}) {
+		m.Notice.Date, err = dateAfter(m.String(), text)
+	}
 	if err != nil {
 		return Membership{}, err
 	}
@@ -127,7 +132,7 @@ type Card struct {
 
 // String is the card as one line.
 func (c Card) String() string {
-	return cardKind.format(c.Membership.appendNotice(wire.AppendBytes(c.Membership.append(nil), c.Address)))
+	return cardKind.format(c.Membership.appendNotice(wire.AppendBytes(c.Membership.append(nil), c.Address))) + c.Membership.Notice.Date.suffix()
 }
 
 // ParseCard finds a card in text and checks its certificate as ParseMembership does.
@@ -138,6 +143,9 @@ func ParseCard(text string) (Card, error) {
 		c.Address = string(r.Bytes(MaxAddress))
 		c.Membership.readNotice(r)
 	})
+	if err == nil && c.Membership.Notice != (Notice{}) {
+		c.Membership.Notice.Date, err = dateAfter(c.String(), text)
+	}
 	if err != nil {
 		return Card{}, err
 	}

@@ -16,9 +16,9 @@ import (
 // its friends again.
 const (
 	noticesFile = "notices"
-	// noticesRoom is for about 250 more.
+	// noticesRoom is for about 160 more.
 	noticesRoom = 64 << 10
-	// backupNotices about names that are no friends take a third of the largest backup at most.
+	// backupNotices about names that are no friends take half of the largest backup at most.
 	backupNotices = 512
 )
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -98,8 +99,10 @@ func (a authority) history(name identity.Name) ([]identity.Notice, error) {
 	return append([]identity.Notice{{Name: name, Keys: first.Certificate.Keys}}, later...), err
 }
 
-func (a authority) issue(history []identity.Notice, generation identity.Generation, keys identity.PublicKeys) (identity.Notice, error) {
-	notice := identity.IssueNotice(a.keys, history[0].Name, generation, keys)
+// issue dates the notice later than after, and than all of the history.
+func (a authority) issue(history []identity.Notice, generation identity.Generation, keys identity.PublicKeys, after uint64) (identity.Notice, error) {
+	date := max(after+1, identity.LatestDate(history)+1, uint64(time.Now().UnixMicro()))
+	notice := identity.IssueNotice(a.keys, history[0].Name, generation, keys).Dated(a.keys, date)
 	if len(history) == 1 {
 		files, err := os.ReadDir(filepath.Join(a.dir, issuedDir))
 		if err != nil {
@@ -109,7 +112,7 @@ func (a authority) issue(history []identity.Notice, generation identity.Generati
 			return notice, identity.ErrManyNotices
 		}
 	}
-	return notice, Save(issuedPath(a.dir, notice.Name, noticesExt), formatLines(append(history[1:], notice)))
+	return notice, Save(issuedPath(a.dir, notice.Name, noticesExt), formatLines(append(slices.DeleteFunc(history[1:], notice.Is), notice)))
 }
 
 // Replace gives a name that is taken or revoked to the keys of a request. Keys that have lost it never get it back.
@@ -134,7 +137,7 @@ func Replace(dir string, request identity.Request) (identity.Membership, error) 
 		case last.Generation == identity.LastGeneration:
 			return fmt.Errorf("a name can be replaced %d times: choose another name", identity.LastGeneration)
 		default:
-			m.Notice, err = a.issue(history, last.Generation+1, keys)
+			m.Notice, err = a.issue(history, last.Generation+1, keys, 0)
 		}
 		return err
 	})
@@ -142,8 +145,9 @@ func Replace(dir string, request identity.Request) (identity.Membership, error) 
 }
 
 // Revoke returns the notice that takes a name from its keys. Only Replace gives it again. An authority that has gone back
-// to a backup must be told the generation that nodes have reached.
-func Revoke(dir string, name identity.Name, reached identity.Generation) (notice identity.Notice, _ error) {
+// to a backup must be told the generation that nodes have reached, and their latest date if its clock is behind that.
+// A repeat has a new date, since the authority may have forgotten keys that it gave in between.
+func Revoke(dir string, name identity.Name, reached identity.Generation, after uint64) (notice identity.Notice, _ error) {
 	a, err := openAuthority(dir)
 	if err != nil {
 		return notice, err
@@ -153,9 +157,7 @@ func Revoke(dir string, name identity.Name, reached identity.Generation) (notice
 		if err != nil {
 			return err
 		}
-		if notice = history[len(history)-1]; !notice.Revokes() || notice.Generation < reached {
-			notice, err = a.issue(history, max(notice.Generation, reached), identity.PublicKeys{})
-		}
+		notice, err = a.issue(history, max(history[len(history)-1].Generation, reached), identity.PublicKeys{}, after)
 		return err
 	})
 	return notice, err

@@ -21,7 +21,7 @@ func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
 		wantError(t, err, words)
 	}
 	refused(Replace, 0, "has not been given")
-	_, err := Revoke(dir, "a", 0)
+	_, err := Revoke(dir, "a", 0, 0)
 	wantError(t, err, "has not been given")
 	must(Enroll(dir, request(0)))
 	refused(Enroll, 1, "--replace")
@@ -34,7 +34,7 @@ func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
 	refused(Enroll, 0, "already given")
 	refused(Replace, 0, "have had the name")
 
-	if notice := must(Revoke(dir, "a", 0)); !notice.Revokes() || notice.Generation != 1 || must(Revoke(dir, "a", 0)) != notice || len(must(Roster(dir))) > 0 {
+	if notice := must(Revoke(dir, "a", 0, 0)); !notice.Revokes() || notice.Generation != 1 || !must(Revoke(dir, "a", 0, 0)).Is(notice) || len(must(Roster(dir))) > 0 {
 		t.Error(notice, must(Roster(dir)))
 	}
 	refused(Enroll, 1, "revoked")

@@ -18,12 +18,13 @@ const (
 	kindDigest  = iota // the sum of all buckets' digests
 	kindBuckets        // the number and digest of each bucket that is not empty
 	kindNotices
+	kindDated // notices, each with its date. They are then sent again without, for 9ca07a8.
 )
 
 const (
 	buckets = 64
 	// LeastRoom fits any message that cannot be split.
-	LeastRoom = max(1+buckets*(1+8), 1+2*identity.MaxNotice)
+	LeastRoom = max(1+buckets*(1+8), 1+identity.MaxOfName*(identity.MaxNotice+identity.DateSize))
 )
 
 func bucketOf(name identity.Name) uint32 { return crc32.ChecksumIEEE([]byte(name)) % buckets }
@@ -32,7 +33,7 @@ func bucketOf(name identity.Name) uint32 { return crc32.ChecksumIEEE([]byte(name
 func digests(set *identity.Notices) (each [buckets]uint64, sum uint64) {
 	for _, name := range set.Names() {
 		for _, n := range set.Of(name) {
-			d := binary.BigEndian.Uint64(n.Signature[:])
+			d := binary.BigEndian.Uint64(n.Signature[:]) + binary.BigEndian.Uint64(n.Date.Signature[:])
 			each[bucketOf(name)] += d
 			sum += d
 		}
@@ -47,6 +48,7 @@ type Peer struct {
 	owesBuckets, heardBuckets bool
 	differs                   bool
 	owed                      []identity.Name // the last goes first, so that news does not wait for a long list
+	undated                   []byte          // the message that follows one of kindDated
 }
 
 // Offer has a name's notices sent.
@@ -57,24 +59,13 @@ func (p *Peer) Differs() bool { return p.differs }
 
 // Due reports whether Next has a message.
 func (p *Peer) Due(set *identity.Notices) bool {
-	return len(p.owed) > 0 || p.owesBuckets || !p.sentDigest && len(set.Names()) > 0
+	return len(p.owed) > 0 || p.undated != nil || p.owesBuckets || !p.sentDigest && len(set.Names()) > 0
 }
 
 // Next appends the message that is due. It takes at most room bytes, which must be LeastRoom or more.
 func (p *Peer) Next(b []byte, room int, set *identity.Notices) []byte {
-	if len(p.owed) > 0 {
-		end := len(b) + room
-		for b = append(b, kindNotices); len(p.owed) > 0; p.owed = p.owed[:len(p.owed)-1] {
-			longer := b
-			for _, n := range set.Of(p.owed[len(p.owed)-1]) {
-				longer = n.Append(longer)
-			}
-			if len(longer) > end {
-				break
-			}
-			b = longer
-		}
-		return b
+	if len(p.owed) > 0 || p.undated != nil {
+		return append(b, p.nextNotices(room, set)...)
 	}
 	each, sum := digests(set)
 	if !p.owesBuckets {
@@ -88,6 +79,30 @@ func (p *Peer) Next(b []byte, room int, set *identity.Notices) []byte {
 		}
 	}
 	return b
+}
+
+func (p *Peer) nextNotices(room int, set *identity.Notices) (message []byte) {
+	if message, p.undated = p.undated, nil; message != nil {
+		return message
+	}
+	undated, dated := []byte{kindNotices}, []byte{kindDated}
+	for ; len(p.owed) > 0; p.owed = p.owed[:len(p.owed)-1] {
+		moreUndated, moreDated := undated, dated
+		for _, n := range set.Of(p.owed[len(p.owed)-1]) {
+			if moreUndated = n.Append(moreUndated); n.Date != (identity.Date{}) {
+				moreDated = n.Date.Append(n.Append(moreDated))
+			}
+		}
+		if max(len(moreUndated), len(moreDated)) > room {
+			break
+		}
+		undated, dated = moreUndated, moreDated
+	}
+	if len(dated) == 1 {
+		return undated
+	}
+	p.undated = undated
+	return dated
 }
 
 // Hear takes a message, and returns the notices that it has added to the set. It stops at the first that is forged.
@@ -111,9 +126,12 @@ func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news []identity.Not
 			}
 		}
 		p.heardBuckets = true
-	case kind == kindNotices:
+	case kind == kindNotices || kind == kindDated:
 		for in.Len() > 0 {
 			n := identity.ReadNotice(in)
+			if kind == kindDated {
+				n.Date = identity.ReadDate(in)
+			}
 			if in.Err() != nil {
 				break
 			}

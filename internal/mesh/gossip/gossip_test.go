@@ -53,8 +53,12 @@ func TestTwoEndsComeToAgree(t *testing.T) {
 		for i := range names {
 			for _, e := range []*end{a, b} {
 				if g := dice.IntN(3); g > 0 {
-					e.set.Add(notice(i, identity.Generation(g)))
-					both.set.Add(notice(i, identity.Generation(g)))
+					n := notice(i, identity.Generation(g))
+					if date := dice.Uint64N(4); date > 0 {
+						n = n.Dated(authority, date)
+					}
+					e.set.Add(n)
+					both.set.Add(n)
 				}
 			}
 		}
@@ -93,10 +97,12 @@ func FuzzHear(f *testing.F) {
 	f.Add([]byte{kindDigest, 8: 0})
 	f.Add([]byte{kindBuckets, 63, 9: 1})
 	f.Add(notice(2, 1).Append([]byte{kindNotices}))
+	dated := notice(2, 1).Dated(authority, 1)
+	f.Add(dated.Date.Append(dated.Append([]byte{kindDated})))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		e := newEnd(held)
 		news, _ := e.Hear(wire.NewReader(message), e.set)
-		if len(e.owed) > 1 || slices.ContainsFunc(news, func(n identity.Notice) bool { return n != notice(2, 1) }) {
+		if len(e.owed) > 1 || slices.ContainsFunc(news, func(n identity.Notice) bool { return n != notice(2, 1) && n != dated }) {
 			t.Fatal(e.owed, news)
 		}
 	})

@@ -9,7 +9,7 @@ import (
 )
 
 // An authority that has gone back to a backup gives a name a generation that it has had. Those keys get no link, so they would
-// never hear why. A friend therefore answers a genuine, new dial of theirs with the notice that overrules them, and with nothing else.
+// never hear why. A friend therefore answers a genuine, new dial of theirs with the notices that overrule them, and with nothing else.
 
 // clashRest is the least time between two such answers.
 const clashRest = time.Second
@@ -30,7 +30,7 @@ type clashes struct {
 }
 
 func (c *clashes) has(n identity.Notice) bool {
-	return slices.ContainsFunc(c.list, func(k clash) bool { return k.notice == n })
+	return slices.ContainsFunc(c.list, func(k clash) bool { return k.notice.Is(n) })
 }
 
 // NoteClashes takes the names of all friends, with those that have no link. It must follow each notice about one.
@@ -72,10 +72,12 @@ func (s *Set) tellClash(now time.Duration, from Endpoint, id wire.ID, dial []byt
 			continue
 		}
 		if _, _, isNew := c.callers.hear(dial, s.random); isNew && now >= c.tellAt {
-			held := s.self.Notices.Of(c.notice.Name)
-			other := held[slices.IndexFunc(held, func(n identity.Notice) bool { return n != c.notice })]
 			c.tellAt = now + clashRest
-			s.handler.Transmit(from, other.Append([]byte{version | kindNotice}))
+			for _, n := range s.self.Notices.Of(c.notice.Name) {
+				if n != c.notice {
+					s.handler.Transmit(from, noticePacket(n, from))
+				}
+			}
 		}
 	}
 }

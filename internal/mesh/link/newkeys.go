@@ -13,13 +13,22 @@ import (
 // After a forged notice none is looked at for this long, which bounds the signatures that a stranger can have checked.
 const forgedNoticeRest = 100 * time.Millisecond
 
+// noticePacket leaves out a date that does not fit. Gossip brings that.
+func noticePacket(n identity.Notice, to Endpoint) []byte {
+	packet := n.Append([]byte{version | kindNotice})
+	if len(packet)+identity.DateSize > to.Transport().MTU {
+		return packet
+	}
+	return n.Date.Append(packet)
+}
+
 func (l *Link) showNotice(now time.Duration, to Endpoint) {
 	self := &l.set.self
 	if self.Generation == 0 {
 		return
 	}
 	for _, n := range self.Notices.Of(self.Certificate.Name) {
-		if packet := n.Append([]byte{version | kindNotice}); l.mayEmit(now, to, len(packet)) {
+		if packet := noticePacket(n, to); l.mayEmit(now, to, len(packet)) {
 			l.set.handler.Transmit(to, packet)
 		}
 	}
@@ -65,6 +74,7 @@ type newKeys struct {
 
 func (s *Set) receiveNotice(now time.Duration, r *wire.Reader) bool {
 	n := identity.ReadNotice(r)
+	n.Date = identity.ReadDate(r)
 	if r.Err() != nil || s.Noticed == nil || now < s.noticeAt {
 		return false
 	}

@@ -51,11 +51,11 @@ func (l *Link) noteDistance() {
 
 // Trouble says what the link knows to be wrong with it, or is empty.
 func (l *Link) Trouble() string {
-	if self := &l.set.self; len(self.Notices.Of(self.Certificate.Name)) > 1 {
+	if self := &l.set.self; self.Notices.Tied(self.Certificate.Name) {
 		return "the authority has given this node's name to two keys, and neither has it now: replace it once more"
 	} else if self.Notices.Overrule(self.Certificate) {
 		return fmt.Sprintf("the authority has taken this node's name from its keys. If its certificate is the newest, the authority has gone back to a backup: %s there, and replace the key once more",
-			self.Notices.Of(self.Certificate.Name)[0].Remedy())
+			self.Notices.Remedy(self.Certificate.Name))
 	}
 	if l.mismatch.until != 0 {
 		remedy := "ask its owner to upgrade it"

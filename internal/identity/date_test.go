@@ -1,0 +1,72 @@
+package identity
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestOnlyKeysOfTheHighestAndLatestNoticeHaveTheNameInAnyOrder(t *testing.T) {
+	signer, dice := NewKeys(Seed{1}), rand.New(rand.NewPCG(1, 2))
+	keys := []PublicKeys{{}, NewKeys(Seed{2}).Public(), NewKeys(Seed{3}).Public(), NewKeys(Seed{4}).Public()}
+	for range 200 {
+		all := make([]Notice, 1+dice.IntN(6))
+		for i := range all {
+			all[i] = IssueNotice(signer, "a", Generation(dice.IntN(3)), keys[dice.IntN(len(keys))])
+			if date := dice.Uint64N(5); date > 0 {
+				all[i] = all[i].Dated(signer, date)
+			}
+		}
+		var sets [2]*Notices
+		for s := range sets {
+			sets[s] = NewNotices(signer.Public().Verify)
+			for _, i := range dice.Perm(len(all)) {
+				sets[s].Add(all[i])
+			}
+		}
+		held := sets[0].Of("a")
+		beaten := slices.ContainsFunc(all, func(n Notice) bool {
+			return !n.Is(held[0]) && (n.rank() >= held[0].rank() || held[0].Date.Micros > 0 && n.Date.Micros > held[0].Date.Micros)
+		})
+		if !slices.Equal(held, sets[1].Of("a")) || len(held) > MaxOfName || sets[0].Revoked("a") != (beaten || held[0].Revokes()) {
+			t.Fatal(all, held)
+		}
+	}
+}
+
+func TestLinesCarryTheirOwnDate(t *testing.T) {
+	signer, m := NewKeys(Seed{1}), replaced(1, "a", 1)
+	undated, revocation := m, IssueNotice(signer, "a", 0, PublicKeys{}).Dated(signer, 1)
+	m.Notice = m.Notice.Dated(signer, 2)
+	for _, want := range []Membership{m, undated} {
+		text := wrap(want.String()+" after "+revocation.String(), 40, "> ")
+		if got, err := ParseMembership(text); err != nil || got != want {
+			t.Error(got, err)
+		}
+		if got, err := ParseNotice(text); err != nil || got != revocation {
+			t.Error(got, err)
+		}
+		if got, err := ParseCard(Card{want, "a.example:1"}.String()); err != nil || got.Membership != want {
+			t.Error(got, err)
+		}
+		if got, err := ParseAnnouncement(text); err != nil || !slices.Equal(got.Notices, []Notice{want.Notice, revocation}) || got.Remains != nil {
+			t.Error(got, err)
+		}
+	}
+	_, err := ParseMembership(m.String()[:len(m.String())-20])
+	wantError(t, err, "cut short")
+	m.Notice.Date.Micros++
+	_, err = ParseMembership(m.String())
+	wantError(t, err, "not signed")
+}
+
+func FuzzDate(f *testing.F) {
+	signer, undated := NewKeys(Seed{1}), replaced(1, "a", 1).Notice
+	dated := undated.Dated(signer, 1)
+	f.Add(dated.Date.suffix())
+	f.Fuzz(func(t *testing.T, suffix string) {
+		if n, err := ParseNotice(undated.String() + suffix); err == nil && n != dated && n != undated && n.IssuedBy(signer.Public().Verify) {
+			t.Fatal(n)
+		}
+	})
+}
