@@ -12,8 +12,12 @@ import (
 	"github.com/syndtr/goleveldb/leveldb/util"
 )
 
-// purgeFile is a segment's successor, until it takes that one's name.
-const purgeFile = "purged.new"
+const (
+	// purgeFile is a segment's successor, until it takes that one's name.
+	purgeFile = "purged.new"
+	// formerFile is a second name, which keeps the segment's blocks for the stock. After a power cut it may still be the segment.
+	formerFile = "purged.old"
+)
 
 // purge writes segments again with some records replaced, and zeros for the dropped ones. Every record keeps its offset, so
 // a read is right with either file, and so is a start after a power cut. A segment that cannot be written stays as it is.
@@ -23,7 +27,7 @@ func (s *Store) purge(l log, replace map[uint64][]byte) (log, error) {
 	}
 	s.space.sweep()
 	s.space.stock.scrub()
-	s.files.remove(s.files.path(purgeFile))
+	s.dropPurgeFiles()
 	touched := map[string]bool{}
 	for index := range replace {
 		if l.has(index) {
@@ -35,21 +39,43 @@ func (s *Store) purge(l log, replace map[uint64][]byte) (log, error) {
 			continue
 		}
 		image := s.purged(seg, l.first, replace)
-		if image == nil || s.space.with(int64(len(image)), func() error { return s.writePurged(image) }) != nil {
+		if image == nil {
+			continue
+		}
+		err := s.space.with(int64(len(image)), func() error { return s.writePurged(image, os.O_CREATE|os.O_TRUNC) })
+		stocked := full(err) && s.takeForPurge(seg, len(image))
+		if stocked {
+			err = s.writePurged(image, 0)
+		}
+		if err != nil {
+			s.dropPurgeFiles()
 			continue
 		}
 		l.tail.partial = nil
 		if err := s.files.rename(s.files.path(purgeFile), s.files.path(seg.name)); err != nil && exists(s.files.path(purgeFile)) {
-			s.files.remove(s.files.path(purgeFile))
+			s.dropPurgeFiles()
 		} else if err := s.files.syncDir(s.files.dir); err != nil { // an append could go to a file that a power cut takes back
 			return l, inDoubt(err)
+		} else if stocked {
+			s.space.retire(s.files.path(formerFile))
+			s.space.stock.scrub()
 		}
 	}
 	return l, nil
 }
 
-func (s *Store) writePurged(image []byte) error {
-	file, err := s.files.open(s.files.path(purgeFile), os.O_CREATE|os.O_TRUNC)
+func (s *Store) dropPurgeFiles() {
+	s.files.remove(s.files.path(purgeFile))
+	s.files.remove(s.files.path(formerFile))
+}
+
+// takeForPurge makes a segment's successor of a file of the stock, for a disk that gives no freed block back.
+func (s *Store) takeForPurge(seg segment, size int) bool {
+	return os.Link(s.files.path(seg.name), s.files.path(formerFile)) == nil && s.space.stock.take(s.files.path(purgeFile), int64(size), 0) == nil
+}
+
+func (s *Store) writePurged(image []byte, flags int) error {
+	file, err := s.files.open(s.files.path(purgeFile), flags)
 	if err == nil {
 		err = writeAndSync(file, image)
 		file.Close()

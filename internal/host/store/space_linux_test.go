@@ -269,21 +269,44 @@ func TestRoomComesBackWhenNoFreedBlockDoes(t *testing.T) {
 	node := withSign(t, mount(t, t.TempDir(), "16m"))
 	r := start(t, node)
 	r.add(disk.Own, []byte("first"))
-	// Whatever is freed is gone before the store's next step, as it is for a user once root has filled the disk.
-	filler, err := os.OpenFile(fill(t, node), os.O_WRONLY|os.O_APPEND, 0)
-	must(t, err)
-	defer filler.Close()
-	r.before = func(string, string) error {
-		for err := error(nil); err == nil; _, err = filler.Write(make([]byte, 4096)) {
-		}
-		return nil
-	}
+	filler := r.fillAsRoot(t)
 	churn(t, r.reopen())
 	r.add("clinic", []byte("a friend's mark"))
 
 	must(t, errors.Join(filler.Close(), os.Remove(filler.Name())))
 	if room := r.freshRoom(); room.Free < room.Reserve || r.space.held() != room.Reserve {
 		t.Error(room, r.space.held())
+	}
+}
+
+// fillAsRoot has whatever is freed gone before the store's next step, as it is for a user once root has filled the disk.
+func (r *rig) fillAsRoot(t *testing.T) *os.File {
+	filler, err := os.OpenFile(fill(t, r.node), os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	t.Cleanup(func() { filler.Close() })
+	r.before = func(string, string) error {
+		for err := error(nil); err == nil; _, err = filler.Write(make([]byte, 4096)) {
+		}
+		return nil
+	}
+	return filler
+}
+
+func TestAPurgeNeedsNoFreedBlock(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r := start(t, withSign(t, mount(t, t.TempDir(), "16m")))
+	record, blanks := append(bytes.Repeat([]byte("x"), 3000), secret...), map[uint64][]byte{}
+	for i := range uint64(700) { // more segments than the stock has
+		r.add(disk.Own, record)
+		blanks[i+1] = make([]byte, len(record))
+	}
+	r.fillAsRoot(t)
+	must(t, r.reopen().do(disk.Own, disk.Write{Replace: blanks}))
+	r.add(disk.Own, []byte("more"))
+	if r.reopen().expect(trusted); r.filesWith(secret) != nil || len(contentOf(r, disk.Own).records) != len(blanks)+1 || r.space.stock.count() != segmentsInStock {
+		t.Errorf("%s still have it, and the stock has %d files", r.filesWith(secret), r.space.stock.count())
 	}
 }
 

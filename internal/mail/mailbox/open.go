@@ -87,4 +87,5 @@ func (b *Box) open(now time.Duration) {
 	b.couriers.Open(now)
 	b.clocks.Boots = b.outbox.BlindBoots()
 	b.importAlerts(now)
+	b.People().purgeOldRemovals(now)
 }

@@ -160,6 +160,14 @@ func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKe
 	p.box.inbox.Free(now, p.box.inbox.Entries(person.Tray), both)
 }
 
+// purgeOldRemovals does what 9ca07a8 left undone. Any later release has had the log purged at the removal.
+func (p People) purgeOldRemovals(now time.Duration) {
+	notes, _ := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
+	if !p.box.log.Purged() && slices.ContainsFunc(notes, func(note mail.Note) bool { t := readTenancy(note); return t.Successor || !t.Tray.Personal() }) {
+		p.box.log.Purge(now)
+	}
+}
+
 // A Tray is one part of the inbox. Its methods are those of [Box].
 type Tray struct {
 	box  *Box

@@ -64,3 +64,18 @@ func TestMailThatIsFreedAfterAnErasureLeavesTheLogAndArrivesNoMore(t *testing.T)
 		t.Errorf("the freed text stayed: %v; the inbox has %v, %v", stayed, got, err)
 	}
 }
+
+func TestAPersonWhomAnEarlierReleaseRemovedLeavesTheLog(t *testing.T) {
+	r, ana, text := newRig(t), mail.Person{Name: "ana", Tray: 1 << 20}, []byte("do not tell him where I am")
+	r.own.box.People().Add(r.now, ana, func(error) {})
+	r.run(time.Second)
+	r.own.box.Send(r.now, mail.Offer{To: "pal", Body: text, Deadline: time.Hour, Author: ana.Tray}, func(mail.Accepted, error) {})
+	r.own.box.ChangeNotes(r.now, nil, tenancy{Person: mail.Person{Name: ana.Name}}.note(), func(error) {})
+	if r.run(time.Minute); !r.own.diskHas(text) {
+		t.Fatal("the log never had it")
+	}
+	r.own.boot(r.own.Clone(), disk.Origin{})
+	if r.run(time.Minute); r.own.diskHas(text) {
+		t.Error("the log still has it")
+	}
+}

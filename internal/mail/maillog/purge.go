@@ -70,6 +70,9 @@ func (l *Log) Purge(now time.Duration) mark.Mark {
 	return p.asked
 }
 
+// Purged reports whether the log has had an erasure.
+func (l *Log) Purged() bool { return !l.trimmer.purge.asked.None() }
+
 // Ended says that the text of the record with that key is dead, by a record that is appended before the next Flush.
 func (l *Log) Ended(key mark.Mark) {
 	if p := &l.trimmer.purge; key.Less(p.asked) {
