@@ -53,7 +53,8 @@ type entry struct {
 
 func (e entry) revoked() bool { return e.turns%2 == 1 }
 
-// See takes the folder's passes, each with its place, which is one word. Any other is revoked, unless its place could not be read.
+// See takes the folder's passes, each with its place, which is one word. Any other that it has had is revoked, unless
+// its place could not be read. One that only the log knows of is newer than the folder, and nobody has revoked it.
 func (r *Register) See(present map[Pass]string, unread func(place string) bool) {
 	r.change(func() { r.present, r.unread = present, unread })
 }
@@ -65,23 +66,26 @@ func (r *Register) Load(text string) {
 		for line := range strings.Lines(text) {
 			var pass Pass
 			var e entry
-			if _, err := fmt.Sscanf(line, "%x %d %s", &pass, &e.turns, &e.place); err == nil && e.turns >= r.entries[pass].turns {
-				r.entries[pass] = e
+			_, err := fmt.Sscanf(line, "%x %d %s", &pass, &e.turns, &e.place)
+			if had := r.entries[pass]; err == nil && (e.turns >= had.turns || !had.revoked() && had.place == unseen) {
+				r.entries[pass] = entry{max(e.turns, had.turns), e.place}
 			}
 		}
 	})
 }
 
 // BeginLate is for a node that has run with no register, and comes after See. If one can be saved there, the folder is as an
-// early backup. If not, it may merely have been edited since the last run.
-func (r *Register) BeginLate(savable bool) {
+// early backup. If not, it may merely have been edited since the last run. The newer passes are known to have been made after the upgrade.
+func (r *Register) BeginLate(savable bool, newer ...Pass) {
 	r.change(func() {
 		r.entries[unlisted] = entry{1, nowhere}
 		if !savable {
 			return
 		}
 		for pass := range r.present {
-			r.entries[pass] = entry{r.entries[pass].turns, RestoredEarly}
+			if !slices.Contains(newer, pass) {
+				r.entries[pass] = entry{r.entries[pass].turns, RestoredEarly}
+			}
 		}
 	})
 }
@@ -146,7 +150,7 @@ func (r *Register) change(f func()) {
 		r.entries[pass] = entry{e.turns, place}
 	}
 	for pass, e := range r.entries {
-		if r.present[pass] == "" && !r.unread(e.place) {
+		if r.present[pass] == "" && (e.place != unseen || e.revoked()) && !r.unread(e.place) {
 			r.entries[pass] = entry{e.turns | 1, nowhere}
 		}
 	}

@@ -90,6 +90,22 @@ func TestAFolderFromBeforeTheUpgradeBringsBackNothingThatHadLeft(t *testing.T) {
 	}
 }
 
+func TestAStartOnAnOlderFolderRevokesNothingThatIsNewer(t *testing.T) {
+	const older, newer = 1, 2
+	upgraded := started(t, map[Pass]string{older: ByHand}, "", nil)
+	upgraded.BeginLate(true)
+	oldFile, both := upgraded.Text(), map[Pass]string{older: ByHand, newer: "token-phone"}
+	upgraded.See(both, allRead)
+	log := upgraded.Missing(nil)
+	log = append(started(t, map[Pass]string{older: ByHand}, oldFile, log).Missing(log), log...)
+	if r := started(t, both, upgraded.Text(), log); r.Revoked(newer) {
+		t.Errorf("the newer folder has\n%s", r.Text())
+	}
+	if !started(t, map[Pass]string{older: ByHand}, started(t, both, "", nil).Text(), log).Revoked(newer) {
+		t.Error("one that the folder has had stays in force")
+	}
+}
+
 func FuzzRegister(f *testing.F) {
 	f.Add("0000000000000001 2 by-hand\n", []byte("twelve bytes"))
 	f.Fuzz(func(t *testing.T, text string, note []byte) {

@@ -13,4 +13,11 @@
 - **Fix.** A start tries to make the file. If it can, the folder counts as an early backup. The log of an upgraded node now lists all tokens in force.
 - **Test.** `TestAFolderFromBeforeTheUpgradeBringsBackNothingThatHadLeft`.
 - **Cost.** A note for each token. Whoever deletes `revocations` and adds a token while the node is off must add it again.
-- **Open.** A tester showed that this also voids what the owner adds to such a copy before its first start: `old_folder_voids_what_its_owner_has_just_made`. An edit by hand looks just like a revoked one. `token add` could leave a sign, which is not built. The fix stays, since a refusal that is logged harms less than a leak.
+
+## That fix voided tokens that nobody had revoked
+
+- **Found by** a tester: `old_folder_voids_what_its_owner_has_just_made`, and a lead from reading.
+- **Causes.** A token that was added to such a copy before its first start looked like a part of the copy. And a start on an older folder revoked all that the log listed and the folder lacked, so the newer copy was void afterwards.
+- **Fix.** A command marks the token that it adds to a folder with no register. A pass is revoked only if this folder has had it.
+- **Tests.** `old_folder_voids_newer_tokens`, `TestAStartOnAnOlderFolderRevokesNothingThatIsNewer`.
+- **Open.** An edit by hand leaves no sign, so the first script still fails for `api.token` and the forward. Files' times were weighed. A plain copy renews them all. And the manual tells owners to add friends before that start, which dates the settings: a forward that was deleted under 9ca07a8 then has the very bytes and times of one that was just written. Only the owner can tell, so the node refuses and says so.

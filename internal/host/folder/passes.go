@@ -59,6 +59,10 @@ func prefixOf(token access.Token) string {
 	return tokenPrefix
 }
 
+func pathOf(dir string, token access.Token) string {
+	return filepath.Join(dir, prefixOf(token)+token.Label+tokenSuffix)
+}
+
 // Places is for [access.Register.See].
 func (f *TokenFiles) Places() map[access.Pass]string {
 	places := map[access.Pass]string{}
@@ -76,7 +80,7 @@ func (f *TokenFiles) Unread(place string) bool {
 // DropToken tidies away the file of a token that is refused in any case, unless that has another by now. It needs the lock of an edit.
 func DropToken(dir string, token access.Token) {
 	if saved, err := readTokenFile(dir, prefixOf(token), token.Label); err == nil && saved.Digest == token.Digest {
-		os.Remove(filepath.Join(dir, prefixOf(token)+token.Label+tokenSuffix))
+		os.Remove(pathOf(dir, token))
 	}
 }
 

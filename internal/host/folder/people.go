@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -33,7 +32,7 @@ func parseTray(text string) (mail.Tray, error) {
 func SetPersonToken(dir string, name identity.Name, tray string) (secret string, _ error) {
 	secret = NewToken()
 	err := editing(dir, func() error {
-		return Save(personPath(dir, name), fmt.Sprintf("tray = %q\nsha256 = \"%x\"\n", tray, access.DigestOf(secret)))
+		return Save(personPath(dir, name), fmt.Sprintf("tray = %q\n", tray)+digestLine(dir, secret))
 	})
 	if err != nil && RevokePersonToken(dir, name) == nil {
 		err = fmt.Errorf(`%s has no token until "voltmesh person renew" succeeds: %w`, name, err)

@@ -118,7 +118,29 @@ func AddToken(dir, label string, rights access.Rights) (secret string, err error
 }
 
 func saveToken(dir, label string, rights access.Rights, secret string) error {
-	return Save(tokenPath(dir, label), fmt.Sprintf("can = %q\nsha256 = \"%x\"\n", rights, access.DigestOf(secret)))
+	return Save(tokenPath(dir, label), fmt.Sprintf("can = %q\n", rights)+digestLine(dir, secret))
+}
+
+// newerSign marks a token that was added to a folder of an earlier release, before this one had run there.
+const newerSign = " # made after the upgrade"
+
+// digestLine needs the lock of an edit.
+func digestLine(dir, secret string) string {
+	line := fmt.Sprintf(`sha256 = "%x"`, access.DigestOf(secret))
+	if !hasRegister(dir) && !IsNew(dir) && !running(dir) {
+		line += newerSign
+	}
+	return line + "\n"
+}
+
+// NewerPasses returns those of the tokens that have that sign.
+func NewerPasses(dir string, tokens []access.Token) (newer []access.Pass) {
+	for _, token := range tokens {
+		if text, _ := ReadText(pathOf(dir, token)); strings.Contains(text, newerSign) {
+			newer = append(newer, token.Digest.Pass())
+		}
+	}
+	return newer
 }
 
 // RevokeToken removes a token.
