@@ -20,7 +20,7 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-// savePatience is how long a call waits for a bulletin to be saved. It is on its way meanwhile.
+// savePatience is how long a call waits for a bulletin to be saved. It then leaves all the same.
 const savePatience = 2 * time.Second
 
 const (
@@ -112,7 +112,7 @@ func (d *daemon) savedBulletins() []byte {
 // loadBulletins needs the mutex, and follows a change of core.
 func (d *daemon) loadBulletins(now time.Duration, saved []byte) {
 	board := d.core.Bulletins()
-	board.Run = d.bulletins.run
+	board.Run, board.Uptime = d.bulletins.run, bulletin.Uptime{Boot: folder.SystemBoot(), Zero: d.clock.Uptime()}
 	board.Load(now, time.Now(), d.bulletins.standIn.early)
 	board.Load(now, time.Now(), saved)
 	d.bulletins.standIn.early = nil
@@ -242,12 +242,19 @@ func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err e
 			return fmt.Errorf("%w, and no friend is in reach: %v", mail.ErrDiskFull, err)
 		}
 	}
-	if !d.event(func(now time.Duration) { err = d.changeOwn(now, change) }) {
+	var release func()
+	if !d.event(func(now time.Duration) {
+		release = d.core.Bulletins().Withhold()
+		if err = d.changeOwn(now, change); err != nil {
+			release()
+		}
+	}) {
 		return api.ErrStopping
 	} else if err != nil {
 		return err
 	}
 	unsaved := d.saveBulletinsSoon() // keepBulletins tries again
+	d.event(func(time.Duration) { release() })
 	for end, kept := time.Now().Add(savePatience), unsaved == nil; !kept; time.Sleep(savePatience / 100) {
 		if !d.locked(func() { kept = d.core.Bulletins().Shared() }) || !kept && time.Now().After(end) {
 			return fmt.Errorf("%w: the bulletin is in force, but no friend has it yet, and a restart would lose it: %v", mail.ErrInDoubt, unsaved)

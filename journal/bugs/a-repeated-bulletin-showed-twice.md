@@ -9,7 +9,7 @@ Any replacement or withdrawal outranks both. So a repeat cannot renew a bulletin
 
 | Not taken | Why |
 |---|---|
-| Save before spreading | A slow disk would hold up a warning, and a restored one would still cause the double. |
+| Save before spreading | A slow disk would hold up a warning, and a restored one would still cause the double. It was [added later](an-outdated-file-brought-a-bulletin-back.md), with a limit of 2 s. |
 | Only take the id from the terms | The age would begin anew, and an ended bulletin would come back. A replacement that only renews the time would get no new id. |
 | The lower number stands only if the terms are equal | The first, its withdrawal and the repeat would each outrank the one before, in a circle. |
 | The topic is the key alone | Another text under a forgotten key would be accepted, and dropped by everyone. So the terms are half of the topic. |

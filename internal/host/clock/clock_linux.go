@@ -32,6 +32,9 @@ func New() (*Clock, error) {
 
 func (c *Clock) Close() { c.alarm.Close() }
 
+// Uptime is how long the system had been on at the clock's time 0.
+func (c *Clock) Uptime() time.Duration { return c.origin }
+
 func (c *Clock) Now() time.Duration {
 	var t unix.Timespec
 	unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0)

@@ -36,3 +36,6 @@ func (c *Clock) Serve(ring func()) error {
 		}
 	}
 }
+
+// Uptime is known only on Linux, like the system's boot.
+func (c *Clock) Uptime() time.Duration { return 0 }

@@ -34,12 +34,15 @@ type Board struct {
 	Changed func()
 	// Run, if set before Load, is a random number that stays the same for as long as the node counts time.
 	Run uint64
+	// Uptime may be set before Load.
+	Uptime Uptime
 
-	self    identity.Self
-	senders []*sender
-	dueAt   time.Duration
-	sent    relay.Bucket
-	arrival arrival
+	self     identity.Self
+	senders  []*sender
+	dueAt    time.Duration
+	sent     relay.Bucket
+	arrival  arrival
+	withheld []uint64 // its own bulletins above any of these numbers stay here
 	sessions
 	witnesses
 }
@@ -153,7 +156,7 @@ func (b *Board) change(now time.Duration) {
 	for _, s := range b.senders {
 		for _, e := range s.entries {
 			if e.inForce(now) {
-				b.dueAt = min(b.dueAt, now+e.left(now))
+				b.dueAt, e.shown = min(b.dueAt, now+e.left(now)), true
 			}
 			if countedTo := e.sentAt + e.lifetime; now < countedTo {
 				b.dueAt = min(b.dueAt, countedTo, now+e.lifetime/savesInLife)

@@ -404,12 +404,6 @@ func FuzzBoard(f *testing.F) {
 	for _, input := range append(meet(f, 0, sender, board("home")), saved[:len(saved)-8], []byte(page.Cursor), []byte(permit("office").String())) {
 		f.Add(input)
 	}
-	_, said := blackout(f, noon, noon, noon)
-	for _, input := range said {
-		if input[0] == kindWord {
-			f.Add(input)
-		}
-	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		home := board("home")
 		home.Permit(0, permit("office"))

@@ -10,31 +10,51 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// withRuns begins all files but those of format 4.
-const withRuns = "runs"
+// These begin the parts that files of format 4 lack.
+const withUptime, withRuns = "boot", "runs"
 
-// Save encodes the board for the next boot: the runs that it has met, what it has spent of its rate, the time of day, each permit with its bulletins and their ages, and a sum.
+// An Uptime is the system's count of time, which goes on while the node's program is off.
+type Uptime struct {
+	Boot string        // what it counts from, or "" if that is not known
+	Zero time.Duration // what it was at the board's time 0
+}
+
+const (
+	maxBoot = 64
+	// dateSlack is how far the time of day may be from the system's count, if the two are to agree.
+	dateSlack = 5 * time.Second
+)
+
+// Save encodes the board for the next boot: the uptime, the runs that it has met, what it has spent of its rate, the time of day, each permit with its bulletins and their ages, and a sum.
 func (b *Board) Save(now time.Duration, wall time.Time) []byte {
-	saved := wire.AppendMillis(b.appendRuns([]byte(withRuns)), max(0, time.Duration(b.sent)-now))
+	saved := binary.BigEndian.AppendUint64(wire.AppendBytes([]byte(withUptime), b.Uptime.Boot), uint64(b.Uptime.Zero+now))
+	saved = wire.AppendMillis(b.appendRuns(append(saved, withRuns...)), max(0, time.Duration(b.sent)-now))
 	saved = binary.BigEndian.AppendUint64(saved, uint64(wall.UnixMilli()))
 	for _, s := range b.senders {
 		saved = append(s.permit.Append(saved), byte(len(s.entries)))
 		for _, e := range s.entries {
-			a := e.age(now)
-			a.sure = false
-			saved = e.append(a.append(saved))
+			saved = e.append(e.age(now).append(saved))
 		}
 	}
 	return binary.BigEndian.AppendUint64(saved, hash(saved))
 }
 
 // Load adds what Save gave, unless it is damaged. Time spent switched off counts if the time of day can be believed.
+// That is a guess, which brings no bulletin back elsewhere. A sender is sure of its own if its system has counted the same.
 func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 	end := len(saved) - 8
 	if end < 0 || binary.BigEndian.Uint64(saved[end:]) != hash(saved[:end]) {
 		return
 	}
-	saved, hasRuns := bytes.CutPrefix(saved[:end], []byte(withRuns))
+	saved, hasUptime := bytes.CutPrefix(saved[:end], []byte(withUptime))
+	var sameBoot bool
+	var counted time.Duration
+	if hasUptime {
+		in := wire.NewReader(saved)
+		sameBoot = string(in.Bytes(maxBoot)) == b.Uptime.Boot && b.Uptime.Boot != ""
+		counted, saved = b.Uptime.Zero+now-time.Duration(in.Uint64()), in.Rest()
+	}
+	saved, hasRuns := bytes.CutPrefix(saved, []byte(withRuns))
 	in := wire.NewReader(saved)
 	var off, spent time.Duration
 	if hasRuns {
@@ -44,6 +64,7 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 	if then := time.UnixMilli(int64(in.Uint64())); wire.Plausible(then) && wire.Plausible(wall) {
 		off = max(0, wall.Sub(then))
 	}
+	timed := sameBoot && counted >= 0 && (counted-off).Abs() <= dateSlack
 	for i := range b.met {
 		b.met[i].off += off
 	}
@@ -55,8 +76,12 @@ func (b *Board) Load(now time.Duration, wall time.Time, saved []byte) {
 		}
 		for range in.Int(Kept) {
 			a, news := readAge(in, 0), readBulletin(in)
-			b.take(now, b.find(permit.Name.ID()), news, age{counted: a.counted, guessed: a.guessed + off, own: true})
+			if a.own = true; timed && permit.Keys == b.self.Certificate.Keys {
+				a.counted += counted
+			} else {
+				a.guessed, a.sure = a.guessed+off, false
+			}
+			b.take(now, b.find(permit.Name.ID()), news, a)
 		}
 	}
-	b.giveWord(now, wall)
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -60,6 +61,28 @@ func (b *Board) Withdraw(now time.Duration, wall time.Time, id string) error {
 	}
 	_, err := b.issue(now, wall, Offer{Replaces: id})
 	return err
+}
+
+// Withhold keeps what this node sends from now on from its friends, until the result is called. A sender that lost power
+// before it had saved a bulletin which others have would give a repeat of the call a later start.
+func (b *Board) Withhold() (release func()) {
+	var last uint64
+	if s := b.own(); s != nil && len(s.entries) > 0 {
+		last = s.entries[len(s.entries)-1].number
+	}
+	b.withheld = append(b.withheld, last)
+	return func() {
+		i := slices.Index(b.withheld, last)
+		b.withheld = slices.Delete(b.withheld, i, i+1)
+		b.wakeAll()
+	}
+}
+
+func (b *Board) lastToPass(s *sender) uint64 {
+	if len(b.withheld) == 0 || s != b.own() {
+		return math.MaxUint64
+	}
+	return slices.Min(b.withheld)
 }
 
 // Shared reports whether some friend has all of this node's own bulletins.

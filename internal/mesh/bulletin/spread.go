@@ -15,7 +15,6 @@ const (
 	kindDigests  = iota // for each sender: its ID, and a digest of all that is held of it
 	kindList            // a permit, whether the friend's list is wanted, and each bulletin's number and age
 	kindBulletin        // its sender's ID, its age, and the bulletin
-	kindWord            // a sender's ID, a bulletin's number, and how long that sender will show it
 )
 
 // sessions have a bit for each friend, which the end of its session clears.
@@ -92,17 +91,12 @@ func (b *Board) next(now time.Duration, slot int) (message []byte, again time.Du
 			if !b.maySend(s) {
 				continue
 			}
-			message, wait := s.nextBulletin(now, slot, inForce)
+			message, wait := s.nextBulletin(now, slot, inForce, b.lastToPass(s))
 			if message != nil {
 				return message, wire.Never
 			} else if wait > 0 {
 				again = min(again, now+wait)
 			}
-		}
-	}
-	for _, s := range b.senders {
-		if message = s.nextWord(now, slot); message != nil {
-			return message, wire.Never
 		}
 	}
 	return nil, again
@@ -116,9 +110,9 @@ func (s *sender) list(now time.Duration, asks bool) []byte {
 	return message
 }
 
-func (s *sender) nextBulletin(now time.Duration, slot int, inForce bool) (message []byte, wait time.Duration) {
+func (s *sender) nextBulletin(now time.Duration, slot int, inForce bool, last uint64) (message []byte, wait time.Duration) {
 	for _, e := range s.entries {
-		if !(s.known & e.owed).has(slot) || e.inForce(now) != inForce {
+		if !(s.known & e.owed).has(slot) || e.inForce(now) != inForce || e.number > last {
 			continue
 		}
 		passed := s.passed[slot]
@@ -159,8 +153,6 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 		}
 	case kind == kindList:
 		return b.hearList(now, ago, slot, in)
-	case kind == kindWord:
-		b.hearWord(now, ago, slot, in)
 	case kind == kindBulletin:
 		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); s != nil && in.Err() == nil {
 			delete(b.arrival.numbers, numbered{s.id, news.number})
@@ -228,8 +220,5 @@ func (b *Board) Closed(slot int) {
 		s.asked.set(slot, false)
 		s.owesList.set(slot, false)
 		delete(s.passed, slot)
-		for _, e := range s.entries {
-			e.word.told.set(slot, false)
-		}
 	}
 }
