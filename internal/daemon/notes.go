@@ -56,6 +56,10 @@ func (d *daemon) Term() (term string, err error) {
 	return term, err
 }
 
+func (d *daemon) InFirstTerm() (first bool) {
+	return d.read(func(time.Duration) error { first = d.node.InFirstTerm(); return nil }) == nil && first
+}
+
 // adoptStrayNotes gives the node's own conversations what was freed by people whom a catch-up has not brought back.
 func (d *daemon) adoptStrayNotes() error {
 	var strays []mail.Tray

@@ -35,3 +35,6 @@ func (n *Node) Term(now time.Duration) (string, error) { return n.mail.Term(now)
 
 // NoteHead is [mailbox.Box.NoteHead].
 func (n *Node) NoteHead(key mail.NoteKey) []byte { return n.mail.NoteHead(key) }
+
+// InFirstTerm is [mailbox.Box.InFirstTerm].
+func (n *Node) InFirstTerm() bool { return n.mail.InFirstTerm() }

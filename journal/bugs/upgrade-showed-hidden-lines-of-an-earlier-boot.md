@@ -12,8 +12,14 @@
 
 **Cost.** None beyond the first fix's.
 
+## With no such line
+
+Hidden lines came back if no line that the erasure names followed them in their file. That was seen on real nodes too.
+
+**Fix.** A line's number is its place in the log, and places run on through the boots of one term. So on a node that has never caught up, an erasure with a higher number than all of a file's came after them. `TestAnEarlierReleasesErasureReachesAHiddenFileThatHasNoneOfItsLines` shows it.
+
 ## Still open
 
-Hidden lines come back if no line that the erasure names follows them in their file. That was seen on real nodes too, and `TestAnEarlierReleasesErasureReachesAHiddenFileThatHasNoneOfItsLines` is expected to fail.
+After a catch-up, places begin again, and a run does not show its term. `TestAnEarlierReleasesErasureReachesSuchAFileAfterACatchUp` is expected to fail.
 
 Counting any erasure in a run that a file lacks was rejected by reading. Runs are hashes and erasures have no time, so it would also take letters that came after the removal, which have no other copy. The lines' times could order the runs, but a wrong clock would then lose letters.

@@ -80,10 +80,15 @@ func (b *Book) eraseOwed() error {
 }
 
 // Releases up to 9ca07a8 left no such word. There, the sign of an erasure in the other file is that it names a line
-// which this one still has, or reaches past all that this one has had of a run.
+// which this one still has, or reaches past all that this one has had of a run. Until a node's first catch-up, the
+// numbers of all its runs are in order, so it can reach past all of them too.
 
 // missed returns a test of whether such an erasure would have taken a line of f, if the other file had had it as read.
-func (e *erasures) missed(f file, own, other *contents) func(line) bool {
+func (b *Book) missed(f file, own, other *contents) func(line) bool {
+	e, later := &b.erasures, map[messageKey]bool{}
+	if b.mailbox.InFirstTerm() {
+		later = e.extents.pastAll(own.spans)
+	}
 	earlier, overtaken := map[string][]messageKey{}, map[messageKey]bool{}
 	f.scan(0, func(l line) bool {
 		if e.has(l) {
@@ -101,13 +106,25 @@ func (e *erasures) missed(f file, own, other *contents) func(line) bool {
 		if l.Kind != client.EntryReceived || other.received[key] {
 			return false
 		}
-		return overtaken[key] || l.Run != 0 && !l.Apart &&
-			slices.ContainsFunc(slices.Concat(e.extents[strandOf(l.Run, l.With)], e.extents[strandOf(l.Run, "")]), func(s span) bool { return s.To > own.spans[l.Run].To })
+		return overtaken[key] || l.Run != 0 && !l.Apart && (later[everyone] || later[strandOf(0, l.With).with] ||
+			slices.ContainsFunc(slices.Concat(e.extents[strandOf(l.Run, l.With)], e.extents[strandOf(l.Run, "")]), func(s span) bool { return s.To > own.spans[l.Run].To }))
 	}
 }
 
+// pastAll returns those with whom some extent has a higher number than any of the spans.
+func (all extents) pastAll(spans map[uint64]span) map[messageKey]bool {
+	last, with := uint64(0), map[messageKey]bool{}
+	for _, s := range spans {
+		last = max(last, s.To)
+	}
+	for strand, list := range all {
+		with[strand.with] = with[strand.with] || list[len(list)-1].To > last
+	}
+	return with
+}
+
 func (b *Book) eraseMissed(other *contents) error {
-	ifRead := b.erasures.missed(b.file, &b.contents, other)
+	ifRead := b.missed(b.file, &b.contents, other)
 	missed := func(l line) bool { return !b.isUnread(l) && ifRead(l) }
 	found := false
 	if b.file.scan(0, func(l line) bool { found = missed(l); return !found }); !found {

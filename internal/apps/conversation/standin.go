@@ -119,7 +119,7 @@ func (b *Book) absorb() error {
 		return nil
 	}
 	if !theirs.namesInherited {
-		missed := b.erasures.missed(b.standIn.file, &theirs, &b.contents)
+		missed := b.missed(b.standIn.file, &theirs, &b.contents)
 		lines = slices.DeleteFunc(lines, func(l line) bool { return read[keyOf(l.With, l.ID)] && missed(l) })
 		if err := b.eraseMissed(&theirs); err != nil {
 			return err

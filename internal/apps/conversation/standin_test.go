@@ -131,22 +131,27 @@ func TestNoCallPassesOverAStandInThatIsStillToBeEntered(t *testing.T) {
 }
 
 func TestAnEarlierReleasesErasureReachesTheFileThatItHadHidden(t *testing.T) {
-	eraseBesideAHiddenFile(t, 1, false)
+	eraseBesideAHiddenFile(t, 1, false, 1)
 }
 
 func TestAnEarlierReleasesErasureReachesTheHiddenLinesOfAnEarlierBoot(t *testing.T) {
-	eraseBesideAHiddenFile(t, 3, true)
+	eraseBesideAHiddenFile(t, 3, true, 1)
 }
 
 func TestAnEarlierReleasesErasureReachesAHiddenFileThatHasNoneOfItsLines(t *testing.T) {
+	eraseBesideAHiddenFile(t, 3, false, 0)
+}
+
+func TestAnEarlierReleasesErasureReachesSuchAFileAfterACatchUp(t *testing.T) {
 	knownissue.Expect(t, "The upgrade can bring back lines that 9ca07a8 hid and then failed to erase")
-	eraseBesideAHiddenFile(t, 3, false)
+	eraseBesideAHiddenFile(t, 3, false, 1)
 }
 
 // The hidden file has run 1. If shared, both files have its last message.
-func eraseBesideAHiddenFile(t *testing.T, laterRun uint64, shared bool) {
+func eraseBesideAHiddenFile(t *testing.T, laterRun uint64, shared bool, catchUps int) {
 	for _, folders := range [][2]string{{folder.DataDir, ""}, {"", folder.DataDir}} {
 		dir, f := t.TempDir(), newFake()
+		f.catchUps = catchUps
 		hidden := Open(filepath.Join(dir, folders[0]), f)
 		f.arrive("read", "unread", "another's", "last")
 		f.inbox[2].From = "c"

@@ -8,6 +8,8 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
+func (f *fake) InFirstTerm() bool { return f.catchUps == 0 }
+
 func (f *fake) Term() (string, error) {
 	if f.noteErr != nil {
 		return "", f.noteErr

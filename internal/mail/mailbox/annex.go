@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 // NoteKeys returns the keys of all notes in the annex.
@@ -81,4 +82,9 @@ func (b *Box) Term(now time.Duration) (string, error) {
 		return "", b.log.Closed(now)
 	}
 	return strconv.FormatUint(b.log.MAC('T', b.log.Term().Append(nil)), 36), nil
+}
+
+// InFirstTerm reports whether the log is open, and has never caught up. The numbers of all its places are then in order.
+func (b *Box) InFirstTerm() bool {
+	return b.annex != nil && b.log.Term() == mark.FirstTerm(b.Generation())
 }
