@@ -160,3 +160,31 @@ func TestANewServerGetsTheBulletinsInForce(t *testing.T) {
 		t.Error("each server must get it once")
 	}
 }
+
+type warnedTwice struct{ warned }
+
+func (warnedTwice) Bulletins(string) (bulletin.Page, error) {
+	return bulletin.Page{Bulletins: []bulletin.Bulletin{{ID: "first"}, {ID: "second"}}}, nil
+}
+
+func TestOnlyABulletinThatIsRefusedIsPassed(t *testing.T) {
+	for status, want := range map[int]string{422: "first second first ", 429: "first first ", 503: "first first "} {
+		ids, got := make(chan string, 4), ""
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			id := r.Header.Get("Idempotency-Key")
+			if ids <- id; id == "first" {
+				w.WriteHeader(status)
+			}
+		}))
+		to, _ := url.Parse(server.URL)
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: warnedTwice{}}
+		f.nextBulletin(t.Context())
+		_, err := f.nextBulletin(t.Context())
+		for server.Close(); len(ids) > 0; {
+			got += <-ids + " "
+		}
+		if got != want || err == nil {
+			t.Errorf("with %d, the server gets %q: %v", status, got, err)
+		}
+	}
+}

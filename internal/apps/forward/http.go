@@ -50,6 +50,12 @@ func (f *destination) toNtfy(ctx context.Context, item Item) error {
 	})
 }
 
+type httpStatus int
+
+func (s httpStatus) Error() string {
+	return fmt.Sprintf("the server answers %d %s", int(s), http.StatusText(int(s)))
+}
+
 // post leaves the URL out of its errors, as that may be a secret, and the status shows them.
 func (f *destination) post(ctx context.Context, to *url.URL, body []byte, header http.Header) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to.String(), bytes.NewReader(body))
@@ -66,7 +72,7 @@ func (f *destination) post(ctx context.Context, to *url.URL, body []byte, header
 	defer response.Body.Close()
 	io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection serves again
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the server answers %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+		return httpStatus(response.StatusCode)
 	}
 	return nil
 }

@@ -2,7 +2,10 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/textproto"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +33,16 @@ func (f *destination) send(ctx context.Context, item Item) error {
 		to = f.toNtfy
 	}
 	return f.patiently(ctx, item, to)
+}
+
+// refused reports whether a server has said that a repeat of the item will not help.
+func refused(err error) bool {
+	if reply, is := errors.AsType[*textproto.Error](err); is {
+		return reply.Code/10 == 55
+	}
+	status, _ := errors.AsType[httpStatus](err)
+	return status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusNotFound &&
+		status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
 }
 
 func (f *destination) patiently(ctx context.Context, item Item, try func(context.Context, Item) error) error {
