@@ -31,7 +31,7 @@ var _ node.Radios = host{}
 func (h host) AirtimeOwed(to node.Endpoint) time.Duration { return h.d.radios.Owed(to) }
 
 func (d *daemon) airtimeFile() folder.Small {
-	return folder.Small{Path: filepath.Join(d.options.Dir, "airtime")}
+	return folder.Small{Path: filepath.Join(d.options.Dir, folder.AirtimeFile)}
 }
 
 func (host) Entropy() io.Reader { return rand.Reader }

@@ -12,12 +12,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
 
+	"harborline.example/voltmesh/internal/host/serial"
 	"harborline.example/voltmesh/internal/identity"
 )
+
+// AirtimeFile has the accounts of radios. No backup has it, so a restore takes them as spent.
+const AirtimeFile = "airtime"
 
 // A backup file is JSON, encrypted with age under a passphrase and armored, so "age -d" opens it too.
 const (
@@ -270,6 +275,11 @@ func (b Backup) Restore(dir string) error {
 		}
 		if err := restoreNotices(dir, b.Notices); err != nil {
 			return err
+		}
+		if slices.Contains(lacking, KeyFile) && strings.Contains(b.Files[SettingsFile], "airtime=") {
+			if err := Save(filepath.Join(dir, AirtimeFile), string(serial.SpentLedger(time.Now()))); err != nil {
+				return err
+			}
 		}
 		for _, name := range lacking {
 			if err := Save(filepath.Join(dir, name), b.Files[name]); err != nil {

@@ -37,7 +37,8 @@ type Bind struct {
 
 type radio struct {
 	queue   chan []byte
-	written time.Time // in the ledger
+	written time.Time     // in the ledger
+	noted   time.Duration // what was owed then
 
 	// Guarded by the Bind's mutex:
 	address   Address // as last used

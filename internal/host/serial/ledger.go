@@ -1,6 +1,7 @@
 package serial
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -30,6 +31,15 @@ type ledger struct {
 	boot string
 }
 
+// These stand among the devices.
+const anyDevice, writtenAt, bootPrefix = "any", "written", "boot "
+
+// SpentLedger is the file for a node that has lost its own, and may just have used all.
+func SpentLedger(now time.Time) []byte {
+	text, _ := json.Marshal(map[string]time.Time{anyDevice: now.Add(link.AllowanceSpan), writtenAt: now}) // any clock's year can be
+	return text
+}
+
 // edit changes a device's entry, which is zero if there is none.
 func (l *ledger) edit(now time.Time, device string, change func(wholeAt time.Time) time.Time) error {
 	l.mu.Lock()
@@ -45,33 +55,42 @@ func (l *ledger) edit(now time.Time, device string, change func(wholeAt time.Tim
 		entries = map[string]time.Time{device: now.Add(link.AllowanceSpan)}
 	}
 	l.followClock(now, entries)
-	entries[device] = change(entries[device])
+	entries[device] = change(cmp.Or(entries[device], entries[anyDevice]))
 	if text, err = json.Marshal(entries); err != nil {
 		return err
 	}
 	return l.file.Save(ctx, text)
 }
 
-// followClock moves the entries by as much as the clock was set since they were written. That shows in a further one, for
-// when the system began. After another boot, a clock that was set cannot be told from time that has passed.
-func (l *ledger) followClock(now time.Time, entries map[string]time.Time) {
-	const prefix = "boot "
+var uptime = func() (time.Duration, error) {
 	text, _ := os.ReadFile("/proc/uptime")
 	seconds, _, _ := strings.Cut(string(text), " ")
-	up, err := time.ParseDuration(seconds + "s")
+	return time.ParseDuration(seconds + "s")
+}
+
+// followClock moves the entries by as much as the clock was set since they were written. That shows in a further one, for
+// when the system began. After another boot, a clock that was set cannot be told from time that has passed, so only
+// as much counts as this boot has lasted.
+func (l *ledger) followClock(now time.Time, entries map[string]time.Time) {
+	up, err := uptime()
 	if err != nil || l.boot == "" {
 		return
 	}
 	began := now.Round(0).Add(-up)
-	written, sameBoot := entries[prefix+l.boot]
+	var step time.Duration
+	if before, sameBoot := entries[bootPrefix+l.boot]; sameBoot {
+		step = began.Sub(before)
+	} else if written, known := entries[writtenAt]; known {
+		step = max(0, began.Sub(written))
+	}
 	for name, at := range entries {
-		if strings.HasPrefix(name, prefix) {
+		if strings.HasPrefix(name, bootPrefix) {
 			delete(entries, name)
-		} else if sameBoot {
-			entries[name] = at.Add(began.Sub(written))
+		} else {
+			entries[name] = at.Add(step)
 		}
 	}
-	entries[prefix+l.boot] = began
+	entries[bootPrefix+l.boot], entries[writtenAt] = began, now
 }
 
 // owed is what earlier runs may have used. That is all of it, unless the file can be both read and written.
@@ -91,15 +110,17 @@ func (l *ledger) owed(now time.Time, device string) (owed time.Duration) {
 func (b *Bind) readAccount(r *radio, a Address) {
 	if a.limited() && !r.accounted {
 		owed := b.ledger.owed(time.Now(), a.Device)
+		r.noted = owed - unwritten
 		b.locked(func() { r.airtime.began, r.airtime.allowance, r.accounted = time.Now(), link.Allowance(owed), true })
 	}
 }
 
-// writeAccount comes before each frame. A disk that fails stops no mail.
+// writeAccount comes before each frame. A disk that fails stops no mail. A debt that shrinks is written too, as
+// the next boot cannot tell how long this one went on.
 func (b *Bind) writeAccount(r *radio, a Address) {
 	now, owed := time.Now(), b.Owed(a)
-	if owed > max(0, r.written.Sub(now))+unwritten {
-		r.written = now.Add(owed).Round(0) // by the time of day, so that it is written again if the clock is set on
+	if owed > max(0, r.written.Sub(now))+unwritten || owed < r.noted-unwritten {
+		r.noted, r.written = owed, now.Add(owed).Round(0) // by the time of day, so that it is written again if the clock is set on
 		b.ledger.edit(now, a.Device, func(time.Time) time.Time { return r.written })
 	}
 }

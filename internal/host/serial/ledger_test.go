@@ -62,3 +62,22 @@ func TestSettingTheClockBetweenTwoRunsChangesNoAirtime(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherARestoreNorAClockThatJumpsAtABootRenewsAirtime(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells when it began")
+	}
+	now := time.Now()
+	if owed := (&ledger{file: &file{text: SpentLedger(now)}, boot: "b"}).owed(now, "d"); owed != link.AllowanceSpan {
+		t.Errorf("after a restore, %v are owed", owed)
+	}
+	defer func(real func() (time.Duration, error)) { uptime = real }(uptime)
+	uptime = func() (time.Duration, error) { return time.Minute, nil }
+	for used, want := range map[time.Duration]time.Duration{0: 0, 10 * time.Minute: 9 * time.Minute} {
+		l := &ledger{file: new(file), boot: "b"}
+		l.edit(now, "d", func(time.Time) time.Time { return now.Add(used) })
+		if l.boot = "c"; l.owed(now.Add(time.Hour), "d") != want+unwritten {
+			t.Errorf("with %v used, the next boot does not owe %v", used, want)
+		}
+	}
+}
