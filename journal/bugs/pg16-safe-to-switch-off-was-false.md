@@ -4,6 +4,6 @@
 
 **Cause.** The words went by one message.
 
-**Fix.** They go by the whole outbox, and name the time left. "Send again" says to ask for couriers again, since a settled message keeps no record of that wish.
+**Fix.** They go by the whole outbox, and name the time left. A settled message keeps no record of its wish for couriers, so the browser notes each that it sees, and "Send again" repeats it. A browser that never saw it says to ask again.
 
 **Test.** `couriers.test.js`.

@@ -53,3 +53,10 @@ test("the page says what still needs the node: a message that is not carried, or
   await third.locator("button:enabled", { hasText: "Cancel" }).press("Enter");
   await see(page, ".bubble", "Third", "Keep this node on", "harbor may still deliver it");
 });
+
+test("a message that is sent again asks for couriers if the first did", async () => {
+  const page = await fresh("farm");
+  await see(page, ".bubble", "Third", "harbor may still deliver it");
+  await page.getByRole("button", { name: "Send again" }).press("Enter");
+  await see(page, ".bubble:last-child", "Third", "Keep this node on", "No friend");
+});

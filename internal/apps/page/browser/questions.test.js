@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { ask, fresh } from "./clinic.js";
-import { browser, desktop, goTo, listen, open, readAll, say, see, voltmesh, writeTo } from "./rig.js";
+import { browser, desktop, goTo, kill, listen, open, readAll, say, see, voltmesh, writeTo } from "./rig.js";
 
 after(() => browser.close());
 
@@ -106,4 +106,15 @@ test("a huge text is laid out only on request, and its words in pieces", async (
   await page.getByRole("button", { name: "Show all of it" }).press("Enter");
   assert.equal(await page.locator(".body").textContent(), word);
   assert.equal(await page.locator(".body wbr").count(), 160);
+});
+
+test("no answer is shown to stand while another may have arrived after it", async () => {
+  const page = await fresh("home");
+  await see(page, '.bubble:first-child [aria-pressed="true"]', "Safe");
+  await kill("home");
+  await page.getByRole("button", { name: "Need help" }).first().press("Enter");
+  await see(page, ".bubble:last-child", "Need help", "Let friends carry it");
+  await page.locator("button:enabled", { hasText: "Cancel" }).first().press("Enter");
+  await see(page, ".bubble:last-child", "Need help", "Send again");
+  assert.equal(await page.locator('.choices [aria-pressed="true"]').count(), 0);
 });

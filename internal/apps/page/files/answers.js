@@ -45,7 +45,8 @@ function rollCallOf(question, thread) {
 }
 
 /**
- * Returns the latest answer since a question came, to it or to another asking of it.
+ * Returns the latest answer since a question came, to it or to another asking of it. There is none while a later one, which
+ * differs, may have arrived.
  * @param {Entry} question
  * @param {Entry[]} thread
  */
@@ -53,7 +54,13 @@ export function standingAnswer(question, thread) {
   const ids = rollCallOf(question, thread);
   const sent = thread
     .slice(thread.indexOf(question))
-    .filter(({ kind, state, reply_to = "" }) => kind === "sent" && state !== "failed" && ids.includes(reply_to));
+    .filter(({ kind, reason, reply_to = "" }) => kind === "sent" && reason !== "expired" && ids.includes(reply_to));
   const unsent = drafts().filter(({ stopped, fields }) => !stopped && ids.includes(fields?.reply_to ?? ""));
-  return [...sent.map(textOf), ...unsent.map(({ text }) => text)].map((text) => choiceIn(question, text)).findLast(Boolean);
+  /** @type {string | undefined} */
+  let standing;
+  for (const message of sent) {
+    const choice = choiceIn(question, textOf(message));
+    if (choice && choice !== standing) standing = message.state === "failed" ? undefined : choice;
+  }
+  return unsent.map(({ text }) => choiceIn(question, text)).findLast(Boolean) ?? standing;
 }

@@ -21,8 +21,27 @@ export async function askCouriers(id, outbox) {
   for (const message of outbox.values()) {
     if (message.to === to && mayAskCouriers(message) && (message.id === id || sentMessage(message.id))) {
       Object.assign(message, await call("POST", `sent/${encodeURIComponent(message.id)}/couriers`));
+      noteWishes([message]);
     }
     if (message.id === id) return;
+  }
+}
+
+// The node forgets the wish once a message is settled, so the browser keeps the latest that it has seen, for "Send again".
+const mostWishes = 1024;
+const wishes = () => localStorage.getItem("carried")?.split(" ") ?? [];
+
+/** @param {string} id */
+export const hadCouriers = (id) => wishes().includes(id);
+
+/** @param {Waiting[]} messages */
+export function noteWishes(messages) {
+  const had = new Set(wishes());
+  const more = messages.filter(({ id, couriers }) => couriers && sentMessage(id) && !had.has(id)).map(({ id }) => id);
+  try {
+    if (more.length > 0) localStorage.setItem("carried", [...had, ...more].slice(-mostWishes).join(" "));
+  } catch {
+    // Unsent photos have filled the storage. "Send again" then says to ask again.
   }
 }
 

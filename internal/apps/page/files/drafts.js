@@ -28,7 +28,7 @@ const lapseSeconds = 3;
  * @property {boolean} [unentered] the conversations could not take it, so it went as plain mail, and is still to be entered
  */
 
-/** @typedef {{ type?: string, reply_to?: string }} Fields */
+/** @typedef {{ type?: string, reply_to?: string, couriers?: boolean }} Fields */
 
 /** Fires "change" when a draft comes, changes or goes, and "confirmed" when one becomes that. */
 export const draftEvents = new EventTarget();
@@ -161,12 +161,14 @@ async function offer({ key, after = "", to, text, fields = {}, urgent, until, ca
   const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
   if (seconds < 1 && !cancelling) return seconds < -lapseSeconds ? cancelDraft(key) : sleep(1);
   try {
-    const terms = new URLSearchParams([["urgent", String(urgent)], ...Object.entries(fields)]);
+    const { couriers, ...ofLetter } = fields;
+    const terms = new URLSearchParams([["urgent", String(urgent)], ...Object.entries(ofLetter)]);
     const options = { body: fields.type ? bytesOf(text) : text, headers: { "Idempotency-Key": key } };
     const path = cancelling
       ? `conversations/${to}/cancel?after=${encodeURIComponent(after)}&`
       : `conversations/${to}?deadline=${seconds}s&`;
-    await call("POST", `${path}${terms}`, options).catch(async (error) => {
+    /** @type {{ id: string }} */
+    const { id } = await call("POST", `${path}${terms}`, options).catch(async (error) => {
       if (cancelling || unentered || !(error instanceof Refusal) || error.status !== 500) throw error;
       // The node may only have failed to enter it. Once it has the message, later ones need not wait for that.
       await call("POST", `send/${to}?deadline=${seconds}s&${terms}`, options);
@@ -174,6 +176,8 @@ async function offer({ key, after = "", to, text, fields = {}, urgent, until, ca
       if (draft && !draft.cancelling) save({ ...draft, confirmed: true, unentered: true });
       throw error;
     });
+    // If that fails, the message has the button for it.
+    if (couriers && !cancelling) await call("POST", `sent/${encodeURIComponent(id)}/couriers`).catch(() => {});
     const draft = draftOf(key);
     if (!draft || draft.cancelling !== cancelling) return taken(key);
     save({ ...draft, confirmed: true, unentered: false, trouble: "" });

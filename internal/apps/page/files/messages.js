@@ -7,7 +7,7 @@ import { showAlarm } from "./alarm.js";
 import { standingAnswer, typedChoice } from "./answers.js";
 import { call, cancel, cancelSeconds, isPerson, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
-import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
+import { askCouriers, courierLabel, courierNotes, hadCouriers, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { cancelDraft, draftEvents, drafts, forget, replaced, save, send } from "./drafts.js";
 import { showList } from "./list.js";
@@ -97,9 +97,11 @@ function act(label, value, action) {
 /** @param {Entry} message */
 function sendAgain(message, to = peer) {
   const [body, type] = isFile(message) ? [message.body ?? "", message.type] : [textOf(message)];
-  send(to, body, Number(deadline.value), message.urgent ?? false, message.id, { type, reply_to: message.reply_to });
+  const couriers = hadCouriers(message.id) || undefined;
+  send(to, body, Number(deadline.value), message.urgent ?? false, message.id, { type, reply_to: message.reply_to, couriers });
   location.hash = `#/messages/${to}`;
   if (to === peer) showEnd();
+  if (couriers) return "This is a new message, which friends are asked to carry too.";
   return "This is a new message. If friends were to carry the old one, ask them again.";
 }
 

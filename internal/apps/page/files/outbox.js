@@ -3,7 +3,7 @@
 /** @import { Waiting } from "../types.js" */
 import { call, cancel, cancelSeconds } from "./api.js";
 import { book, sentMessage } from "./book.js";
-import { askCouriers, courierLabel, courierNotes, mayAskCouriers } from "./couriers.js";
+import { askCouriers, courierLabel, courierNotes, mayAskCouriers, noteWishes } from "./couriers.js";
 import { attempt, button, count, make, part, update } from "./dom.js";
 import { describe, obstacle, span } from "./words.js";
 
@@ -25,6 +25,7 @@ export async function refreshOutbox(unsettled) {
     cursor = page.cursor;
   }
   outbox = new Map(all.map((message) => [message.id, message]));
+  noteWishes(all);
   const pending = all.filter(({ state }) => state === "pending");
   const others = book.loaded ? pending.filter(({ id }) => !sentMessage(id)).length : 0;
   for (const link of document.querySelectorAll("a.others")) {
