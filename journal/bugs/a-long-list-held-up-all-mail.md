@@ -10,5 +10,6 @@
 
 **Left.** The rest is still written at once if an earlier list with the same key ends, since the new one must take over its letters. So it is for a 33rd waiting letter, and for one whose state is asked for or that an alert follows.
 `TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` is expected to fail.
+Two cures for that were weighed, and neither built. If the cancel waits for the new list, the wrong one goes on arriving for as long. If it spares the shared letters meanwhile, they can arrive after a cancel whose corrected list is then refused. Both trade late mail for unwanted mail.
 
 **Tests.** `TestALetterToANameOnALongListHoldsUpNoOtherMail`, `TestWhatFollowsALongListHoldsUpNoOtherMail`, `TestALetterThatWaitsForALongListHasItsStateAndItsPlace`.

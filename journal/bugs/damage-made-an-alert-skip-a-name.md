@@ -11,5 +11,6 @@ The limit of 256 alerts bounds it instead: by arithmetic, at most about 25 kB fo
 
 **What no design can mend.** 843aa44 let later mail to a name pass its unfinished alert, and did not record whether that mail had arrived. If it has, the alert can only come out of order or fail.
 It fails at its deadline, and its state says so, which the second promise allows. `TestAnOldAlertThatWasPassedDoesNotArriveLast` pins that. Asking the name first could turn some of those true failures into deliveries, and was not built.
+On a second reading, asking is not enough. The alert's letter would need a number below the later one's, and the marks below that belong to other records. Numbering the later letter again would change its id, unless it has a key.
 
 **Test.** `TestAnAlertsLetterKeepsItsPlaceIfDamageSparesALaterOne`, and that seed.
