@@ -13,7 +13,7 @@ A thief can forestall a later letter only by delivering that very letter.
 **Cost.** A keyed letter is 13 bytes longer on a link. Each remembered id takes 4 more bytes of memory and 7 of disk, so a catch-up with 100,000 each way fetches 4.9 MB. `TestTheLast100000AreRememberedInLittleMemory` allows those 7 bytes, and its bound on memory is unchanged.
 A letter from a name that has had new keys is compared with each id. A destination can check a guess at a key.
 
-**What it leaves.** The repeat has another id, as the 202 cannot wait for the destination. So answers to the first try do not count in a repeated roll call, and a repeat that fails before its body arrives is `expired`.
+**What it leaves.** The repeat has another id, as the 202 cannot wait for the destination. So a repeat that fails before its body arrives is `expired`.
 Both ends must have run this release at the first try.
 
 **Not taken.**
@@ -21,3 +21,13 @@ Both ends must have run this release at the first try.
 - An id with no secret. A thief could send other content under the id of a message that the owner will send later. Every id would also change at the upgrade.
 - Giving each destination the secret, so that it can work out old ids. That costs no bytes for each id, but has the same thief.
 - A second table with an index, which does not fit the bound on memory.
+
+## That fix hid a call for help
+
+**Found by** a tester, with `roll_call_after_new_keys_counts_no_answer`. The repeated roll call was `delivered`, but the home had only the first question, whose id the new keys cannot check.
+
+**Fix.** A question has no likeness, so it is asked again, as on 9ca07a8. Homes that had answered must be asked anyway, since their answers went with the old machine.
+
+**Cost.** A home sees both questions, and only its answer to the newer one counts.
+
+**Not taken.** Counting any reply to an unknown id. A late "Safe" for an earlier drill would then count for the storm.

@@ -23,10 +23,11 @@ func readLikeness(r *wire.Reader) (l likeness) {
 	return l
 }
 
-// likenessOf is none for a letter with no hash of a key.
+// likenessOf is none for a letter with no hash of a key. Nor has a question one: new keys have none of the answers
+// to the first try, and cannot count any that come, so theirs must be asked again.
 func (t *ids) likenessOf(from identity.Name, e *entry) likeness {
 	trailer := e.tail().Unmarked()
-	if !trailer.HasKey() {
+	if !trailer.HasKey() || len(trailer.Fields().Ask) > 0 {
 		return likeness{}
 	}
 	hash := sha256.New()
