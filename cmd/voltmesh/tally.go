@@ -65,11 +65,16 @@ func rollCall(ctx context.Context, c *client.Client, id []string) (client.Alert,
 	}
 	alerts, err := c.Alerts(ctx)
 	for _, a := range slices.Backward(alerts) {
-		if a.RollCall == a.ID {
+		if len(a.Ask) > 0 && firstAsking(a) == a.ID {
 			return c.Alert(ctx, a.ID)
 		}
 	}
 	return client.Alert{}, cmp.Or(err, errors.New(`the node has no roll call: start one with "voltmesh send --to-list FILE --ask CHOICES"`))
+}
+
+// firstAsking works out what a node of 9ca07a8 does not say, as that runs on until its restart.
+func firstAsking(a client.Alert) string {
+	return cmp.Or(a.RollCall, either(isAlert(a.ReplyTo), a.ReplyTo, a.ID))
 }
 
 // askAgain replies to the first alert, so that the answers count for that too.
@@ -84,7 +89,7 @@ func askAgain(ctx context.Context, c *client.Client, a client.Alert) error {
 		note("Nothing was sent: each name has answered, or the question is still on its way there.")
 		return nil
 	}
-	options := client.SendOptions{Deadline: a.Until.Sub(a.At), Urgent: a.Urgent, Type: a.Type, Ask: a.Ask, ReplyTo: a.RollCall}
+	options := client.SendOptions{Deadline: a.Until.Sub(a.At), Urgent: a.Urgent, Type: a.Type, Ask: a.Ask, ReplyTo: firstAsking(a)}
 	again, err := c.StartAlert(ctx, oneALine(rest), a.Body, options)
 	if err != nil {
 		return err
