@@ -1,6 +1,6 @@
 # A refused bulletin held up a forward's later ones
 
-**Found by** a tester (a model), by reading. (FW3)
+**Found by** a tester (a model), by reading. Another showed it with `refused_bulletin_blocks_all_later_ones`. (FW3)
 
 **Cause.** A forward retried the first bulletin that its server had not taken, for up to 7 days. Mail can be skipped by a command, but a bulletin cannot.
 

@@ -19,6 +19,9 @@ var web = func() http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.Proxy = func(r *http.Request) (*url.URL, error) { return proxyFor(r, http.ProxyFromEnvironment) }
 	transport.TLSHandshakeTimeout = 0 // the try has a limit of its own
+	// HTTP/2 would put each retry on the connection that has just timed out. Pings would cut off a slow uplink.
+	transport.TLSClientConfig, transport.Protocols = nil, new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
 	return http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }()
 
