@@ -21,3 +21,10 @@
 - **Fix.** A command marks the token that it adds to a folder with no register. A pass is revoked only if this folder has had it.
 - **Tests.** `old_folder_voids_newer_tokens`, `TestAStartOnAnOlderFolderRevokesNothingThatIsNewer`.
 - **Open.** An edit by hand leaves no sign, so the first script still fails for `api.token` and the forward. Files' times were weighed. A plain copy renews them all. And the manual tells owners to add friends before that start, which dates the settings: a forward that was deleted under 9ca07a8 then has the very bytes and times of one that was just written. Only the owner can tell, so the node refuses and says so.
+
+## A former account came back, and a folder made around its key was void
+
+- **Found by** a tester: `restore_revives_a_forwards_old_account`, `rejoining_with_the_key_voids_new_tokens_and_forwards`. Those are the tests too, with `TestAForwardsPassNamesItsAccount`.
+- **Causes.** A forward's pass left out its credentials, though those can choose the account that gets the mail. And a folder that `init` makes around an old key had no register, like a copy from before the upgrade.
+- **Fix.** The pass has the token and the user. Only an email server's password is left out. `init` begins the register, with what the folder has by then.
+- **Cost.** A forward whose token changes sends the bulletins in force again.

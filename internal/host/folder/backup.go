@@ -24,6 +24,10 @@ import (
 // AirtimeFile has the accounts of radios. No backup has it, so a restore takes them as spent.
 const AirtimeFile = "airtime"
 
+func spendAirtime(dir string) error {
+	return Save(filepath.Join(dir, AirtimeFile), string(serial.SpentLedger(time.Now())))
+}
+
 // A backup file is JSON, encrypted with age under a passphrase and armored, so "age -d" opens it too.
 const (
 	backupVersion = 1
@@ -277,7 +281,7 @@ func (b Backup) Restore(dir string) error {
 			return err
 		}
 		if slices.Contains(lacking, KeyFile) && strings.Contains(b.Files[SettingsFile], "airtime=") {
-			if err := Save(filepath.Join(dir, AirtimeFile), string(serial.SpentLedger(time.Now()))); err != nil {
+			if err := spendAirtime(dir); err != nil {
 				return err
 			}
 		}

@@ -55,7 +55,9 @@ func Init(dir string, name identity.Name, listen, api string) (request identity.
 func create(dir string, name identity.Name, settings string) (identity.Seed, error) {
 	seed, err := readKey(filepath.Join(dir, KeyFile))
 	if err == nil {
-		err = CheckOwner(dir, ownerFileOf(name, seed))
+		if err = CheckOwner(dir, ownerFileOf(name, seed)); err == nil && !IsNew(dir) && !hasRegister(dir) && !running(dir) {
+			err = errors.Join(spendAirtime(dir), beginRegister(dir))
+		}
 	} else if errors.Is(err, fs.ErrNotExist) {
 		if err = checkNewcomer(dir, ""); err == nil {
 			err = Save(filepath.Join(dir, NeverRunFile), "")

@@ -30,11 +30,13 @@ type Forward struct {
 // CursorFile is where a forward notes which bulletins it has sent.
 func (f Forward) CursorFile() string { return "forwarded-" + string(f.Name) }
 
-// Pass stands for whose mail the forward sends, and where.
+// Pass stands for whose mail the forward sends, and where. One server may have many accounts.
 func (f Forward) Pass() access.Pass {
 	server, to := *cmp.Or(f.Webhook, f.Ntfy, f.SMTP), cmp.Or(f.To, new(mail.Address))
-	server.User = nil
-	return access.DigestOf(fmt.Sprintln("forward", f.Name, f.Person, &server, to.Address)).Pass()
+	if f.SMTP != nil && server.User != nil { // only there is the password known to name none
+		server.User = url.User(server.User.Username())
+	}
+	return access.DigestOf(fmt.Sprintln("forward", f.Name, f.Person, &server, to.Address) + f.Token).Pass()
 }
 
 func (s *settings) readForward(t table) error {

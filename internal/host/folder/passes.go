@@ -126,3 +126,16 @@ func (b Backup) notePasses(dir string, files []string) error {
 	}
 	return Register(dir).edit(func(old []byte) ([]byte, error) { return []byte(access.WithRestored(string(old), passes, place)), nil })
 }
+
+// beginRegister is for a folder that is made again around its key. Only what it has by now can be from before the upgrade.
+func beginRegister(dir string) error {
+	files := ReadTokens(dir)
+	present := files.Places()
+	if token, err := readToken(dir); err == nil {
+		present[access.DigestOf(token).Pass()] = access.ByHand
+	}
+	var r access.Register
+	r.See(present, files.Unread)
+	r.BeginLate(true)
+	return Register(dir).edit(func([]byte) ([]byte, error) { return []byte(r.Text()), files.Failure })
+}

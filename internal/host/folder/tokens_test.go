@@ -2,6 +2,7 @@ package folder
 
 import (
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,4 +44,18 @@ func FuzzParseToken(f *testing.F) {
 			t.Errorf("it took the rights %b", token.Rights)
 		}
 	})
+}
+
+func TestAForwardsPassNamesItsAccount(t *testing.T) {
+	at := func(user string) *url.URL { return must(url.Parse("x://" + user + "pager.example")) }
+	passes := map[access.Pass]bool{}
+	for _, f := range []Forward{
+		{Webhook: at(""), Token: "a"}, {Webhook: at(""), Token: "b"}, {Ntfy: at(":a@")}, {Ntfy: at(":b@")},
+		{SMTP: at("a:old@")}, {SMTP: at("a:new@")}, {SMTP: at("b:new@")},
+	} {
+		passes[f.Pass()] = true
+	}
+	if len(passes) != 6 {
+		t.Errorf("6 accounts have %d passes", len(passes))
+	}
 }
