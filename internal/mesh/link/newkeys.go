@@ -16,7 +16,7 @@ const forgedNoticeRest = 100 * time.Millisecond
 // noticePacket leaves out a date that does not fit. Gossip brings that.
 func noticePacket(n identity.Notice, to Endpoint) []byte {
 	packet := n.Append([]byte{version | kindNotice})
-	if len(packet)+identity.DateSize > to.Transport().MTU {
+	if to != nil && len(packet)+identity.DateSize > to.Transport().MTU {
 		return packet
 	}
 	return n.Date.Append(packet)
