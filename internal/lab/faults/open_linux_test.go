@@ -2,7 +2,7 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
-	"A copy from before the upgrade voids what is added to it before its first start": {
+	"A copy from before the upgrade voids what is edited by hand before its first start": {
 		"old_folder_voids_what_its_owner_has_just_made",
 	},
 	"Mail can be unknown though the nodes know enough": {
