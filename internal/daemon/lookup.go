@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -8,14 +9,20 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"harborline.example/voltmesh/internal/host/inet"
+	"harborline.example/voltmesh/internal/host/udp"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // A friend's host name is looked up at the start, when its link goes down, and then at this pace until the link is up.
 const (
 	lookUpEvery = 10 * time.Second
+	// A link that is up on another of its friend's addresses may be there only because the name has moved.
+	lookUpUnusedEvery = 30 * time.Second
 	// lookUpTimeout leaves the resolver time to wait for each of its servers in turn, more than once.
 	lookUpTimeout = 2 * time.Minute
 )
@@ -40,8 +47,8 @@ func serversChanged() (at int64) {
 	return at
 }
 
-// maintainFriends reloads on a signal and looks up host names, until ctx ends. It sleeps while all named friends are up.
-// No look-up waits for another.
+// maintainFriends reloads on a signal and looks up host names, until ctx ends. It sleeps while all named friends are up and
+// have one address each. No look-up waits for another.
 func (d *daemon) maintainFriends(ctx context.Context) {
 	var again <-chan time.Time
 	asked := map[question]bool{} // and not yet answered; it needs the mutex
@@ -58,8 +65,11 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 		again = nil
 		servers := serversChanged()
 		d.locked(func() {
-			for _, address := range d.friends.toLookUp() {
-				again = time.After(lookUpEvery)
+			addresses, wait := d.friends.toLookUp(sync.OnceValue(d.addressesInUse))
+			if wait > 0 {
+				again = time.After(wait)
+			}
+			for _, address := range addresses {
 				for _, q := range []question{{address, false, servers}, {address, true, servers}} {
 					if usable := d.udp.Socket().Reaches; !asked[q] {
 						asked[q] = true
@@ -78,15 +88,31 @@ func (d *daemon) maintainFriends(ctx context.Context) {
 	}
 }
 
-func (fs *friends) toLookUp() (addresses []string) {
+// toLookUp also says when to ask again, or 0 if only after a change.
+func (fs *friends) toLookUp(inUse func() map[identity.Name]node.Endpoint) (addresses []string, again time.Duration) {
 	for _, f := range fs.list {
 		for _, w := range f.ways {
-			if w.named && (!f.up || len(w.found) == 0) {
-				addresses = append(addresses, w.address)
+			switch {
+			case !w.named:
+			case !f.up || len(w.found) == 0:
+				addresses, again = append(addresses, w.address), lookUpEvery
+			case len(f.ways) > 1:
+				again = cmp.Or(again, lookUpUnusedEvery)
+				if !slices.ContainsFunc(w.found, func(a netip.AddrPort) bool { return udp.Endpoint(a) == inUse()[f.Certificate.Name] }) {
+					addresses = append(addresses, w.address)
+				}
 			}
 		}
 	}
-	return addresses
+	return addresses, again
+}
+
+func (d *daemon) addressesInUse() map[identity.Name]node.Endpoint {
+	all := map[identity.Name]node.Endpoint{}
+	for _, l := range d.core.Status().Friends {
+		all[l.Name] = l.Address
+	}
+	return all
 }
 
 // takeAddresses gives the friends at a host its addresses.

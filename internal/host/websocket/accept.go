@@ -18,7 +18,7 @@ import (
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
-// A connection is a friend's from the first sealed packet that is sent to it, for as long as any are. Others are few and short.
+// A connection is a friend's from the first sealed packet or echo that is sent to it, for as long as any are. Others are few and short.
 const (
 	// With one more than mostStrangers the greediest is closed, so that it keeps no friend out.
 	mostStrangers   = link.MaxLinks
@@ -113,7 +113,7 @@ func (b *Bind) accept(w http.ResponseWriter, r *http.Request) {
 func (b *Bind) answer(in *incoming, packet []byte) chan<- []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if in.step = max(in.step, answered); in.step != proven && link.IsSealed(packet) {
+	if in.step = max(in.step, answered); in.step != proven && (link.IsSealed(packet) || link.IsEcho(packet)) {
 		in.step = proven
 		b.unlist(in)
 	}

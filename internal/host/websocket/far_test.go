@@ -38,3 +38,14 @@ func TestAFarFriendsAnswerIsWaitedFor(t *testing.T) {
 	defer server.Close()
 	calling(t, nil).echo(t, URL("ws://"+server.Listener.Addr().String()), dial)
 }
+
+// A race for a far address takes longer than a stranger may stay, and has no sealed packet.
+func TestAnEchoMakesAConnectionAFriends(t *testing.T) {
+	for number, want := range map[string]step{"\x02": answered, "\x03": proven} {
+		in := &incoming{life: time.NewTimer(strangerLife)}
+		NewBind(t.Context(), nil).answer(in, []byte("\x30\x00\x00\x00\x00\x00"+number+strings.Repeat(".", 16)))
+		if in.step != want {
+			t.Errorf("after the number %q, it is at step %d", number, in.step)
+		}
+	}
+}

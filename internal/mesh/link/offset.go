@@ -14,6 +14,7 @@ const (
 	firstReadings = firstSamples + 2       // answers in a row that give one unasked, as some may be lost
 	closerBy      = 100 * time.Millisecond // less than this is not worth another
 	timedPackets  = 16
+	mostWaiting   = 256
 	readingFields = 2 + 6 + 2 + 1
 )
 
@@ -21,6 +22,8 @@ type offset struct {
 	known    bool
 	quickest time.Duration // of the round trips of the friend's readings, each with the drift since
 	asks     bool          // for a closer one
+
+	waiting []func(now time.Duration) // for it to be known
 
 	given  uint8 // of the first readings
 	owes   bool  // the friend has asked
@@ -48,7 +51,7 @@ func (l *Link) giveReading(leaves time.Duration, f *frame) {
 	if !l.Current() || f.parts > 0 || len(f.parcel) > finePart-readingFields {
 		return
 	}
-	f.asksReading, o.asks = o.asks, false
+	f.asksReading, o.asks = o.asks || o.wanted(), false
 	if o.owes || f.ack.first && (o.given < firstReadings || leaves >= o.tellAt) {
 		o.owes, o.given = false, min(o.given+1, firstReadings)
 		f.reading, o.tellAt = max(leaves, time.Millisecond), leaves+max(readingGap, 32*l.timing(l.address).idleGap())
@@ -88,4 +91,25 @@ func (s *session) roundTrip(arrived time.Duration, a *ack) (_ time.Duration, tim
 func (l *Link) Ahead() (least, most time.Duration, known bool) {
 	half := min(l.clock.most-l.clock.least, l.meter.base()) / 2
 	return l.clock.least + half, l.clock.most - half, l.session != nil && l.session.offset.known
+}
+
+// OnceAheadIsKnown calls do as soon as Ahead has its final answer. A lossy link can carry parcels before any reading has
+// come, and then asks for one until it has. The call is lost if too many wait, or the session ends first.
+func (l *Link) OnceAheadIsKnown(now time.Duration, do func(now time.Duration)) {
+	if !l.Current() || l.session.offset.known {
+		do(now)
+	} else if o := &l.session.offset; len(o.waiting) < mostWaiting {
+		o.waiting = append(o.waiting, do)
+	}
+}
+
+func (o *offset) wanted() bool { return len(o.waiting) > 0 }
+
+func (o *offset) release(now time.Duration) {
+	if waiting := o.waiting; o.known {
+		o.waiting = nil
+		for _, do := range waiting {
+			do(now)
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 )
 
@@ -29,15 +28,17 @@ func TestAClockIsReadAgainOnceAQueueHasGone(t *testing.T) {
 	}
 }
 
-func TestALossyLinkKnowsItsFriendsClockWhenItJoins(t *testing.T) {
-	knownissue.Expect(t, "An age can be some seconds too low across a very lossy link")
+func TestALossyLinkThatHasJustJoinedSoonReadsAClockThatIsWaitedFor(t *testing.T) {
 	for _, loss := range []float64{0.3, 0.5, 0.65} {
 		ignorant := 0
 		for seed := range uint64(300) {
 			s := newStar(seed, 1, radio.Conditions{Delay: 100 * ms, KbitPerS: 1000, Loss: loss}, 0)
-			l := s.stations[0].At(0)
-			s.runUntil(time.Minute, func() bool { return l.State().InCircuit() })
-			if _, _, known := l.Ahead(); !known && l.State().InCircuit() {
+			l, known := s.stations[0].At(0), false
+			if !s.runUntil(time.Minute, func() bool { return l.State().InCircuit() }) {
+				continue
+			}
+			l.OnceAheadIsKnown(s.now, func(time.Duration) { _, _, known = l.Ahead() })
+			if !s.runUntil(15*time.Second, func() bool { return known }) {
 				ignorant++
 			}
 		}

@@ -35,6 +35,11 @@ func IsSealed(packet []byte) bool {
 	return len(packet) > 0 && (packet[0]&kindMask == kindSealed || packet[0]&kindMask == kindSealedOdd)
 }
 
+// IsEcho reports whether a packet answers a sounding. No recorded one is answered again.
+func IsEcho(packet []byte) bool {
+	return len(packet) >= soundingSize && packet[0]&kindMask == kindSounding && soundingNumber(packet)%2 == 1
+}
+
 // widen returns the number with those low bits that is closest to near.
 func widen(low uint16, near uint32) uint32 { return near + uint32(int16(low-uint16(near))) }
 

@@ -12,6 +12,8 @@ import (
 // A sounding and its echo stand outside the session's numbering, so they neither move the friend nor spoil a measurement.
 const (
 	raceGap = 20 * time.Second
+	// A link that is on a radio tries its wires this often.
+	wireGap = 5 * time.Second
 	// So many echoes in a row show that the rival loses few packets.
 	winsToMove = 9
 	// A rival must save a quarter of the round trip, and this much.
@@ -26,6 +28,7 @@ const (
 type race struct {
 	rival          Endpoint // until its echo has come
 	sentAt, nextAt time.Duration
+	gap            time.Duration // after the latest sounding
 	wins           int
 	rivals         int    // how many have had their turn
 	sent, awaited  uint32 // the numbers of the latest sounding and of the rival's, which are even. An echo has the next.
@@ -35,18 +38,31 @@ type race struct {
 	leftUntil time.Duration
 }
 
-// runRace sets no alarm, since heartbeats come often enough. It spends no airtime on a radio that cannot win.
-func (l *Link) runRace(now time.Duration) {
+// runRace spends no airtime on a radio that cannot win. It returns when it needs an alarm: on a wire, heartbeats come often enough.
+func (l *Link) runRace(now time.Duration) time.Duration {
 	r := &l.session.race
-	if now < r.nextAt || l.state != Up {
-		return
+	if l.state != Up {
+		return wire.Never
 	}
-	r.nextAt, r.wins = now+raceGap, 0
-	others := slices.DeleteFunc(l.addresses(), func(e Endpoint) bool { return e == l.address || l.toBeat(e) <= e.Transport().exchange()/2 })
-	if len(others) > 0 {
-		r.rivals++
-		l.soundRival(now, others[r.rivals%len(others)])
+	if now >= r.nextAt {
+		others := slices.DeleteFunc(l.addresses(), func(e Endpoint) bool { return e == l.address || l.toBeat(e) <= e.Transport().exchange()/2 })
+		r.gap, r.wins = raceGap, 0
+		if wires := slices.DeleteFunc(slices.Clone(others), isRadio); isRadio(l.address) && len(wires) > 0 {
+			// A radio's heartbeats are so rare that the friend may have long given up the session, and it may be unable to dial.
+			r.gap, others = wireGap, wires
+			for _, to := range wires {
+				l.sendDial(now, to, kindInquiry, l.set.handler.Transmit)
+			}
+		}
+		if r.nextAt = now + r.gap; len(others) > 0 {
+			r.rivals++
+			l.soundRival(now, others[r.rivals%len(others)])
+		}
 	}
+	if r.gap == wireGap {
+		return r.nextAt
+	}
+	return wire.Never
 }
 
 // handicap is what a round trip does not show. On a stream one loss holds up all packets, and a radio has little airtime.
@@ -71,7 +87,7 @@ func (l *Link) toBeat(rival Endpoint) time.Duration {
 
 func (l *Link) soundRival(now time.Duration, rival Endpoint) {
 	r := &l.session.race
-	r.rival, r.sentAt, r.nextAt, r.sent = rival, now, now+raceGap, r.sent+2
+	r.rival, r.sentAt, r.nextAt, r.sent = rival, now, now+r.gap, r.sent+2
 	r.awaited = r.sent
 	l.sendSounding(now, rival, r.sent)
 }
@@ -80,6 +96,8 @@ func (l *Link) sendSounding(now time.Duration, to Endpoint, number uint32) {
 	packet := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{version | kindSounding}, l.session.theirIndex), number)
 	l.emit(now, to, append(packet, l.stamp(packet, soundingContext(l.set.id, l.session.index))...))
 }
+
+func soundingNumber(packet []byte) uint32 { return binary.BigEndian.Uint32(packet[3:]) }
 
 func soundingContext(sender wire.ID, sendersIndex uint16) []byte {
 	return binary.BigEndian.AppendUint16(wire.AppendID(nil, sender), sendersIndex)
@@ -90,7 +108,7 @@ func (l *Link) receiveSounding(now time.Duration, from Endpoint, index uint16, p
 	if s == nil || index != s.index || len(packet) < soundingSize || !l.stamped(packet, soundingContext(l.ID, s.theirIndex)) {
 		return false
 	}
-	r, number := &s.race, binary.BigEndian.Uint32(packet[3:])
+	r, number := &s.race, soundingNumber(packet)
 	switch {
 	case number%2 == 0 && r.heard.add(number):
 		l.sendSounding(now, from, number+1)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 )
@@ -176,4 +177,55 @@ func (p *pair) sentTo(to Endpoint) (packets int) {
 		}
 	}
 	return packets
+}
+
+// switchedRadio gives a pair a slowRadio, whose heartbeats are over a minute apart.
+type switchedRadio struct {
+	*end
+	on *bool
+}
+
+func (w switchedRadio) Transmit(to Endpoint, packet []byte) {
+	if radio, ok := to.(slowRadio); !ok {
+		w.end.Transmit(to, packet)
+	} else if *w.on {
+		w.pair.air = append(w.pair.air, inFlight{w.pair.now + 300*ms, slowRadio{w.address.(place)}, radio.place, bytes.Clone(packet)})
+	}
+}
+
+// Only the home can dial by wire, and only the clinic has anything to send.
+func TestADeadRadioDoesNotHideAMendedWire(t *testing.T) {
+	for seed := range uint64(24) {
+		p, on := newPair(seed), true
+		home, clinic := p.ends[seed%2], p.ends[1-seed%2]
+		for i, e := range p.ends {
+			e.handler = switchedRadio{e, &on}
+			e.At(0).SetSpares(0, []Endpoint{slowRadio{place{port: uint16(2 - i)}}})
+		}
+		clinic.At(0).Configure(0, nil, 0)
+		p.run(time.Minute)
+		p.loss = 1
+		p.run(time.Duration(60+7*seed) * time.Second)
+		p.expect(t, true)
+		on = false
+		clinic.send(1)
+		p.run(time.Duration(seed%3) * 30 * time.Second)
+		p.loss = 0
+		p.run(15 * time.Second)
+		for _, e := range []*end{home, clinic} {
+			if l := e.At(0); isRadio(l.address) || l.state != Up {
+				t.Errorf("seed %d: an end is at %#v, in state %d", seed, l.address, l.state)
+			}
+		}
+	}
+}
+
+func TestOnlyTheAnswerToASoundingIsAnEcho(t *testing.T) {
+	p := settledPair(1, 50*ms, 0)
+	p.ends[0].At(0).soundRival(p.now, p.ends[1].address)
+	p.run(time.Second)
+	echoes := slices.DeleteFunc(p.overheard, func(f inFlight) bool { return !IsEcho(f.packet) })
+	if len(echoes) != 1 || echoes[0].from != p.ends[1].address {
+		t.Errorf("the echoes are %v", echoes)
+	}
 }
