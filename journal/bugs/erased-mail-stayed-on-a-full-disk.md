@@ -10,4 +10,4 @@
 
 **Not taken.** Overwriting records in place needs no room, but a power cut could tear a batch that also holds live mail with no copy.
 
-**Left.** A purge waits on a disk that takes no write, or that was too full for a stock from the node's first start. A segment that one large record has made longer than the stock's files waits for freed blocks too.
+**Left.** A purge waits on a disk that takes no write, or that was too full for a stock from the node's first start. A segment that one large record has made longer than the stock's files waits for freed blocks too, which photos can cause. `TestAPurgeOfAnOversizedSegmentNeedsNoFreedBlock` is expected to fail. A larger file in the stock could stand in while the old one is overwritten, and was not built.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
@@ -79,5 +80,17 @@ func TestNeitherARestoreNorAClockThatJumpsAtABootRenewsAirtime(t *testing.T) {
 		if l.boot = "c"; l.owed(now.Add(time.Hour), "d") != want+unwritten {
 			t.Errorf("with %v used, the next boot does not owe %v", used, want)
 		}
+	}
+}
+
+func TestAnOldCopyOfTheLedgerRenewsNoAirtime(t *testing.T) {
+	knownissue.Expect(t, "A radio can exceed its airtime")
+	disk, now := new(file), time.Now()
+	l := &ledger{file: disk, boot: "b"}
+	l.owed(now, "d")
+	image := disk.text
+	l.edit(now, "d", func(time.Time) time.Time { return now.Add(link.AllowanceSpan) })
+	if disk.text, l.boot = image, "c"; l.owed(now, "d") < link.AllowanceSpan/2 {
+		t.Error("what was used is forgotten")
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // withMounts runs a test again in a process with a mount namespace of its own. It reports whether this is that process.
@@ -293,12 +294,22 @@ func (r *rig) fillAsRoot(t *testing.T) *os.File {
 }
 
 func TestAPurgeNeedsNoFreedBlock(t *testing.T) {
-	if !withMounts(t) {
-		return
+	if withMounts(t) {
+		purgeAfterRoot(t, 700, 3000) // more segments than the stock has
 	}
+}
+
+func TestAPurgeOfAnOversizedSegmentNeedsNoFreedBlock(t *testing.T) {
+	knownissue.Expect(t, "Erased mail can stay on a full disk")
+	if withMounts(t) {
+		purgeAfterRoot(t, 20, 70_000)
+	}
+}
+
+func purgeAfterRoot(t *testing.T, records uint64, size int) {
 	r := start(t, withSign(t, mount(t, t.TempDir(), "16m")))
-	record, blanks := append(bytes.Repeat([]byte("x"), 3000), secret...), map[uint64][]byte{}
-	for i := range uint64(700) { // more segments than the stock has
+	record, blanks := append(bytes.Repeat([]byte("x"), size), secret...), map[uint64][]byte{}
+	for i := range records {
 		r.add(disk.Own, record)
 		blanks[i+1] = make([]byte, len(record))
 	}
