@@ -25,3 +25,8 @@
 | A letter of 9ca07a8 is older than the destination's runs, after a blackout there | The destination's clock jumped | Refused |
 
 A handover of 9ca07a8 has only its age at the upgrade, so a clock that was wrong before then is believed, as it was by that release.
+
+## A storm's lead
+
+In a tester's storm, seed 7104, 29 letters for a guest expired early. The three that were looked at were written 8 to 12 s before her name passed on, at a node whose date was 2 hours ahead. Its disk then failed, and it restarted.
+So they were the last holder's, and the dates disagreed with the ages. A friend's timing leaves about 6 s of doubt there, and the tester saw ages 4 s too low. The refusal is the rule at work. The record does not show whether a friend had timed that restart.
