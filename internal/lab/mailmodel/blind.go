@@ -76,3 +76,35 @@ func (m *model) missFriend(i, f int) {
 	nf.heard, nf.waived, nf.owed, nf.witness = true, true, 0, false
 	m.finish("is newer than the backup, and is not asked", i, f, nothing, false)
 }
+
+// missesNoVerdict reports whether the only doubt is for batches that a mark has called quiet. The catch-up is then blind, and keeps its era.
+func (m *model) missesNoVerdict(e *end, c choice) bool {
+	if !m.gists || e.doubt || !c.kept.covers(e.terms[c.newest].kept) || e.forked(c.kept, c.newest) != 0 {
+		return false
+	}
+	missing := e.claimed
+	for b := range e.nBatches {
+		if c.kept.has(b) && e.batches[b].term == c.newest {
+			missing |= e.batches[b].before
+		}
+	}
+	for b := range e.nBatches {
+		x := &e.batches[b]
+		if (missing &^ c.kept).has(b) && x.term == c.newest && (x.op == opTake || x.op == opRefuse || x.op == opTrim) && !m.without(quietHasNoVerdict) {
+			return false
+		}
+	}
+	return true
+}
+
+// failedUnsent reports whether a letter had failed before any loss, by a log that still has all that came before that.
+func (m *model) failedUnsent(e *end, accepted uint8) bool {
+	made := &e.batches[accepted]
+	for b := range e.nBatches {
+		x := &e.batches[b]
+		if x.op == opLapse && x.letter == made.letter && x.term == made.term && e.log.has(b) {
+			return e.log.covers(x.before) || m.without(wholeUpToFailure)
+		}
+	}
+	return false
+}

@@ -38,6 +38,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"and hold with them", `without/(draft-is-no-letter|rider-is-secret|unasked-only-in-first-term)|ok/unasked`, true, 4},
 		{"an entry cannot be passed with the cursors that there are", `without/cursor-keeps-holes|ok/moved-entry-no-loss`, false, 2},
 		{"but could with holes", `without/cursor-keeps-holes`, true, 1},
+		{"a doubt may be narrowed only so far", `without/quiet-has-no-verdict`, false, 1},
+		{"and that is safe", `without/quiet-has-no-verdict|random/(gists|failed-unsent)`, true, 3},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {

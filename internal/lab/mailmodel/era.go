@@ -38,7 +38,7 @@ func (m *model) mayHaveLeft(e *end, b uint8) bool {
 	term := e.batches[b].term
 	if m.asks {
 		orphan := e.rank(term) < e.rank(e.terms[e.term].era) || e.blindSince(term) && !m.without(blindMayHaveLeft)
-		return orphan && !(e.terms[e.term].regained | e.fresh).has(b) && !m.without(doubtMayHaveLeft)
+		return orphan && !(e.terms[e.term].regained | e.fresh).has(b) && !m.failedUnsent(e, b) && !m.without(doubtMayHaveLeft)
 	}
 	return term != e.term && !m.without(recoveredIsFirstEra)
 }

@@ -682,10 +682,11 @@ func (m *model) ask(i int, e *end) {
 	n.terms[t].count++
 	n.terms[t].kept, n.terms[t].inert = c.kept, c.inert
 	m.join(i, e, &n.terms[t], c.newest)
-	if c.doubt && !m.without(newEraInDoubt) {
+	quiet := c.doubt && m.missesNoVerdict(e, c)
+	if c.doubt && !quiet && !m.without(newEraInDoubt) {
 		n.terms[t].era = t
 	}
-	if e.blind {
+	if e.blind || quiet {
 		n.terms[t].blind = t
 	}
 	m.noteShortfall(e, &n.terms[t], c)

@@ -119,6 +119,8 @@ const (
 	renewOnce
 	carriedStaysUnsafe
 	cursorKeepsHoles
+	quietHasNoVerdict
+	wholeUpToFailure
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -172,6 +174,7 @@ type run struct {
 	outruns    bool  // a letter that a later one has passed waits, and may be repeated
 	bars       bool  // an alert may end with no letter after a catch-up
 
+	gists       bool // a mark says which of the batches that it stands in for have no verdict
 	lateCancels bool // a cancel from before a blank receipt may come after a catch-up
 	memoryTerms bool // a friend that cannot write may agree to a term, and forget it
 
@@ -249,6 +252,7 @@ func forgetful(r *run)   { r.cursor, r.forgetful = true, true }
 func fullCursor(r *run)  { r.cursor, r.fullCursor = true, true }
 func passes(r *run)      { blanks(r); r.cursor, r.passes = true, true }
 func moves(r *run)       { passes(r); r.moves = true }
+func gists(r *run)       { r.asks, r.noRoom, r.gists = true, true, true }
 func fails(r *run)       { r.fails = true }
 
 func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }
