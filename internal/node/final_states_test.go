@@ -7,16 +7,43 @@ import (
 )
 
 func TestDeliveredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
+	bothWays(t, "delivered", func(t *testing.T, delivered bool) {
+		w, state := twoTowns(t, 1, 1, 10_000), "pending"
+		w.Kill("clinic")
+		ids := w.write(0, "m1", "m2", "m3")
+		w.cancels(ids[1])
+		if w.leaveOnlyMarks("h1"); delivered {
+			state = "delivered"
+			w.Start("clinic")
+			w.become(resumption, state, ids[0], ids[2])
+			w.Kill("clinic")
+		}
+		w.lose("home") // its later marks must still name those letters
+		w.write(0, "m4")
+		for range 2 {
+			w.Run(resumption)
+			w.lose("home", w.Wipe)
+			w.become(0, state, ids[0], ids[2])
+		}
+		w.Start("clinic")
+		w.become(resumption, "delivered", ids[0], ids[2])
+		w.become(resumption, "expired", ids[1])
+		w.reads(resumption, "m1", "m3")
+	})
+}
+
+func TestDeliveredOutlastsALostDiskIfItsFriendFailsAtThatWrite(t *testing.T) {
 	knownissue.Expect(t, "Delivered can go back to pending")
 	w := twoTowns(t, 1, 1, 10_000)
-	w.Kill("clinic")
-	ids := w.write(0, "m1")
-	w.leaveOnlyMarks("h1")
-	w.Start("clinic")
+	ids := w.leaves("m1")
+	w.SetDiskFailing("h1", true)
 	w.Run(resumption)
 	before := w.state(ids[0])
-	w.Kill("clinic")
-	w.lose("home", w.Wipe)
+	w.each(w.Kill, "clinic", "home")
+	w.SetDiskFailing("h1", false)
+	w.Wipe("home")
+	w.Start("home")
+	w.opens("home")
 	w.become(0, before, ids...)
 }
 

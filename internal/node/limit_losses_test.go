@@ -69,24 +69,6 @@ func TestLimitDoneAloneALetterIsSentThoughItsCancelMayBeLost(t *testing.T) {
 	})
 }
 
-func TestLimitLastCopyAnOutcomeWithNoCopyIsAskedForAgain(t *testing.T) {
-	bothWays(t, "delivered", func(t *testing.T, delivered bool) {
-		w := twoTowns(t, 1, 1, 10_000)
-		w.Kill("clinic")
-		ids := w.write(0, "m1")
-		if w.leaveOnlyMarks("h1"); delivered {
-			w.Start("clinic")
-			w.become(resumption, "delivered", ids...)
-			w.Kill("clinic")
-		}
-		w.lose("home", w.Wipe)
-		w.become(0, "pending", ids...)
-		w.Start("clinic")
-		w.become(resumption, "delivered", ids...)
-		w.reads(resumption, "m1")
-	})
-}
-
 func TestLimitDoneAloneAKeyOfWhichNothingIsLeftIsNew(t *testing.T) {
 	bothWays(t, "tried before", func(t *testing.T, tried bool) {
 		w := twoTowns(t, 1, 1, 10_000)

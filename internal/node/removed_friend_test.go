@@ -90,3 +90,72 @@ func TestANodeDoesNotOpenOnTheCopyOfAFormerFriendThatWasNeverTold(t *testing.T) 
 		}
 	})
 }
+
+// The clinic keeps the card of a friend that has removed its own. Its image names only that friend.
+func TestAnImageDoesNotOpenOnTheCopyOfAFriendThatDroppedIt(t *testing.T) {
+	bothWays(t, "that friend is off as the later one is made", func(t *testing.T, off bool) {
+		w := twoTowns(t, 1, 3, 10_000)
+		w.Remove("clinic", "c2")
+		w.Remove("c2", "clinic")
+		w.wipeTogether("clinic", "c1", "c2", "c3") // so c2 has never been a friend
+		w.opens("clinic")
+		w.covered("clinic")
+		w.Run(resumption)
+		w.Kill("c3")
+		w.Run(resumption)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.covered("clinic")
+		if w.Remove("c1", "clinic"); off {
+			w.Kill("c1")
+		}
+		w.lose("c2", w.Remember)
+		w.lose("clinic", w.Remember)
+		w.reads(resumption, "m1")
+		if w.Run(2 * time.Minute); off {
+			w.Start("c1")
+		}
+		w.Run(3 * time.Minute)
+		w.each(w.Kill, "clinic", "c2")
+		w.RestoreBackup("clinic", "c2")
+		w.Wipe("clinic")
+		w.each(w.Start, "c3", "clinic")
+		w.Run(2 * time.Minute)
+		w.waitsFor("clinic", "c1")
+		w.Start("c2")
+		w.Run(2 * time.Minute)
+		if read, err := w.page(new(string)); err != nil || read != nil {
+			t.Errorf("it shows %v, %v", read, err)
+		}
+	})
+}
+
+func TestAFriendThatHasDroppedANodeHoldsUpNoCatchUpWithTodaysSettings(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Remove("c1", "clinic")
+	for range 3 {
+		w.Run(resumption)
+		w.lose("clinic", w.Wipe)
+	}
+	w.reads(resumption, "m1")
+}
+
+func TestAFriendThatLacksOnlyTheLastMinuteSparesARestoreItsWait(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 3, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Run(2 * time.Minute)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.covered("clinic")
+	keepers := w.Node("clinic").Status().Mail.Keepers
+	w.Kill("clinic")
+	for _, name := range keepers {
+		w.Remove(name, "clinic")
+		w.Run(time.Second)
+		w.lose(name, w.Remember)
+	}
+	w.RestoreBackup("clinic")
+	w.Start("clinic")
+	w.reads(2*resumption, "m1", "m2")
+}

@@ -1,6 +1,6 @@
 # A term that only a cursor knows of makes a later letter `unknown`
 
-**Found by** the fault search, seed 980007473. All figures are from the simulator. The node is unchanged, and the case is open (KL16).
+**Found by** the fault search, seed 980007473. All figures are from the simulator. The node is unchanged, and the case is no breach (KL16).
 
 **What happens.** It shrinks to two rows and nine faults.
 
@@ -26,6 +26,9 @@ The cursor is a sign because of [the bit](f12-slow-clock.md) that puts a term in
 That is looser than before. `TestOnlyATermThatNoFriendKnewOfCastsDoubtOnALaterLetter` has five near misses that still fail. A client that first shows its cursor after those 30 s can cause the same `unknown`, and the judge would still report it.
 
 **That excuse is gone again** (KC1), with its test and the words that widened the meaning of `unknown`, since the case is no proved limit. The seed and `TestALetterThatLeftAfterEveryLossIsNotUnknown` are expected to fail.
+
+**Settled as no breach.** Promise D5 of 9ca07a8 allows `unknown` if, "after it left, its destination lost (or found it had lost) history". This takes two lost disks and a give-up, so no mechanism is added.
+Today's manual and judge are stricter than that, so it stays among the known issues.
 
 **How often.** 1,500 seeds of `--aim limits` from 985000000, under the old judge, had no such case among 53,333 `unknown`s, and no other wrong answer.
 

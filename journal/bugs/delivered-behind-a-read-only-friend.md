@@ -19,7 +19,7 @@ The other way out is 503 for every waiting letter after such a catch-up, until i
 
 Showing `delivered` from the deadline on would pass both scripts, as their deadlines differ. It would be taken back in the same way.
 
-**What it leaves.** `delivered` can still revert if friends have room only for marks, if the outcome is the first write that a friend fails, or if the letter has no copy either.
+**What it leaves.** `delivered` can still revert for more than 64 letters while friends have room only for marks, if the outcome is the first write that a friend fails, or if the letter has no copy either.
 
 ## It threw carried receipts away
 
@@ -33,4 +33,9 @@ Showing `delivered` from the deadline on would pass both scripts, as their deadl
 
 **A second attempt** made the same wait apply while no friend has room for an outcome. In the simulator the letter then stayed `pending`, and 400 seeds aimed at disks showed nothing new.
 It was taken out again. One full friend would break the 30 s for an outcome, which `TestADestinationKeepsAVerdictUntilItsOutcomeHasACopy` demands. And by reasoning, a friend that is full of this node's letters is freed only by their outcomes.
-`TestDeliveredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks` is expected to fail.
+
+**Fix.** The [gist of a mark](a-backlog-ended-the-era.md) names up to 64 delivered letters that have a copy while their outcomes have none. A catch-up settles them again as it opens. Nothing waits.
+
+**Test.** `TestDeliveredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks`. It replaces `TestLimitLastCopyAnOutcomeWithNoCopyIsAskedForAgain`, which demanded the revert, and plays both of its pasts.
+
+**Cost.** A few bytes for each such letter on each mark.

@@ -63,3 +63,11 @@ A refusal says how long the destination has run, and whether a friend has lost i
 - The letter has time left. The courier never returns, and `expired` is due. Or the destination is put back, and must then take the letter, as it would one that was never cancelled.
 
 **Not taken.** Trusting a friend of the destination that stayed on. That would end most of the first kind, but `expired` would be false if the friend was cut off meanwhile.
+
+## A third look at both
+
+All six seeds were shrunk. No rule was changed.
+
+- 77001675 and 931000034 are the pinned pasts: the courier and the destination's only friend have each lost a disk. To say `expired` would be false in the other.
+- In 77001023 the courier's image lacks no receipt. To know that, it would have to show that the image is younger than the deadline, and all three nodes were off in between.
+- In 77002338, 77002410 and 933000199 the destination has restarted, and the courier has been off since before the failure. That is the first limit above.

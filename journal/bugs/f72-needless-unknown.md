@@ -40,15 +40,16 @@
 
 **Test.** `TestALetterWhoseLastPieceNeverLeftGoesToTheNextEra`. The model has no pieces, and to it such a letter has not left.
 
-## Still open
+## Two that stay
 
-Each of these gives a true `unknown`. The remarks are only reasoned.
+Each takes a lost disk at both ends, and gives a true `unknown`. In the other past of both, each end was cut off from all but a friend that could not write. The letter left with no note at a friend, was read, and then both disks were lost.
 
-| Test | Why |
-|---|---|
-| `TestAShortLetterOutlastsADiskThatIsLostWithABacklog` | The era still ends, though the lost stretch had no verdict. To keep it, a mark would have to say so, and doubt would have to part from the era in cursors, late disks and orphans. |
-| `blackout_makes_an_old_loss_look_new` | Nobody timed the blackout. The time of day would do, but a clock that is set forward would then give a double. |
-| `upgrade_old_friend_makes_waiting_mail_unknown` | A friend on 891f273 cannot say that it could write throughout. If it could not, the letter may have been read. |
-| `ka8_cancelled_letter_ends_unknown` (KA8) | The refusal, and the ticket that replaces it, would need a further bit. |
+| Script | What would tell the pasts apart | Why nobody has it |
+|---|---|---|
+| `blackout_makes_an_old_loss_look_new` | How long the blackout lasted. | Only the time of day spans it, and a clock that is set forward would give a double. |
+| `upgrade_old_friend_makes_waiting_mail_unknown` | That the old friend could always write. | 891f273 keeps no record of that. |
 
-The last three take a lost disk at each end, where no mechanism is added only to make a true answer definite.
+**Not built.** A friend that stayed on could say that its link was down only briefly. That would pass both scripts, whose disks are replaced in a second, and help nobody else.
+A node could also refuse to act alone behind 891f273. That stops mail after one fault, and says nothing of what 9ca07a8 did.
+
+`TestLimitLostHistoryALetterThatMayHaveLeftUnnotedIsUnknown` plays the pasts, with a friend that restarts in place of 891f273. Nobody else has tried to refute this.

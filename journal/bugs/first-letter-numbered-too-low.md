@@ -18,3 +18,13 @@ One with no key gets a tag that spells its old number, so both ends keep its id.
 **The restart is a limit.** In one history the letter was offered after the lost term, as above. In the other it was offered before it, and the node and its friend are both back from images that have it unsent.
 After a restart the node has the same in both: an unsent letter below its destination's last. A new number would break the order in the second, and clocks cannot be believed. So it fails, with a true `unknown`.
 `TestLimitLostPlaceALetterOfAnEarlierBootGetsNoNewNumber` plays both. Nobody has yet tried to refute this. The other cases are true failures after several lost disks, and got no mechanism.
+
+## The destination had yet to copy the lost term's letters
+
+**Found by** the search: seed 7002220, once another change had moved its timing.
+
+**Cause.** An answer names only the last letter that friends have. So the sender heard nothing of its lost term, and letters left with numbers that were too low.
+
+**Fix.** An answer also names a last that is not yet copied, if that is of a later term. The sender uses it only as a sign, and to give new numbers to letters that have not left. 9ca07a8 skips it.
+
+**Test.** That seed, in `TestSeedsInWhichAFriendForgetsWhatItCouldNotWrite`.

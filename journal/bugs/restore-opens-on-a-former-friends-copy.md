@@ -63,6 +63,41 @@ It also waited if only the friend had ended the friendship, and no other had com
 **Cost.** Those 12 s, and the wait that the first try took out is back for restores. Of 500 seeds from 617000000, aimed at friends, 7 now fail, and 2 did before. The new ones are 617000354, 617000413, 617000419, 617000444 and 617000482.
 Only the first was shrunk. Its restored node never opens, as nobody gives the former friend up, and the judge calls its unread letter lost. The judge was not changed.
 
-**Left open.** The case `unheard`: an image, with the later friend off. The node sees an empty `data/` and one lapsed copy, as in `kl2_removed_card_erases_the_last_copy`. That one must open by itself on the copy, and this one must not.
-
 In the simulator, a later friend's call was also ignored when that friend had been retired once before, and its own list lacked that retirement. That has no test.
+
+## A friend that removed the card was never told
+
+**Found by** the author of the last fix: the case `unheard`, which is an image with the later friend off.
+
+**Cause.** A node retired only friends that had left its own settings. One that had dropped the node never heard that it went on.
+
+**Fix.** Such a friend is retired too, once others have every batch. It is told then, and again with each call. A former friend that says farewell, as it does at each start, is told too. A catch-up with today's settings finds that retirement on a list, and does not wait.
+
+**Wrong guess.** That this conflicts with `kl2_removed_card_erases_the_last_copy`. There the node is already broken, and says no farewell.
+
+**Tests.** `TestAnImageDoesNotOpenOnTheCopyOfAFriendThatDroppedIt`, `TestAFriendThatHasDroppedANodeHoldsUpNoCatchUpWithTodaysSettings`.
+
+**Cost.** One small datagram a minute while the dead card stays in the settings.
+
+**Left.** The two never have a path after the later friend has its copies. That is the limit above.
+
+## A third friend seemed to lag
+
+**Found by** the search: seed 76, aimed at friends. The two friends with the latest batch removed the card after the ruin. The third lacked only its mark, which waits a minute, and the restored node waited for good.
+
+**Fix.** A friend that has stayed on counts as having come as far, if all that it lacks was written within that minute.
+
+**Test.** `TestAFriendThatLacksOnlyTheLastMinuteSparesARestoreItsWait`.
+
+## The rest of the needless wait stays
+
+All eight seeds were shrunk. In each, the last friend with a copy removes the card after the node is ruined, or under a second before. These two pasts leave that friend and the backup the same:
+
+- The node is ruined. Its friend sees a dead link, and removes the card.
+- The node removes that friend, which cuts their only path. It makes a new friend, cancels a letter, and is ruined. The old friend sees a dead link, and removes the card.
+
+With the new friend off, opening undoes the cancel in the second, and waiting breaks the 30 s in the first. The wait harms less: it follows only a restore, so the owner is at hand, and the status names the remedy.
+
+**Not built.** Trusting a friend that ran throughout and heard no farewell. It does so in both pasts.
+
+`TestARestoredNodeLosesNothingOnceFormerFriendsAreGivenUp` plays the eight seeds on with that remedy. Nothing is lost, false or stuck, so the `loss` of 617000354 is the wait. The judge is unchanged, and the seeds stay expected failures.

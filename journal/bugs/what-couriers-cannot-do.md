@@ -13,3 +13,6 @@ Readers of the manual listed these. None was changed.
 **KA66's trace.** In the simulator, `voltmesh-lab hours --dark 0.5 --letters 500 --simulate 2m` on 1,000 nodes brought 53.8% with named couriers, where paths allow 58.6%.
 A build that printed each letter's state showed 25 that paths would have brought. For each of them, the sender had said for part or all of its spell that it could not find the name's key.
 12 of them also needed a meeting of a single tick, which is 30 s there. A piece of the network in which no node has that key cannot seal a letter for it.
+
+**KL17 for a later pouch** is no breach either. The promises of 9ca07a8 (X41) say that "the first message after the destination's loss takes two trips", however long after. So no mechanism is added, and `TestAPouchFromAfterABlindCatchUpTakesOneTrip` stays an expected failure.
+Its ends have never spoken, and every node has been off since. Only a new field in the name's record could tell the sender of the loss. A pouch's age rests on a courier's word or on dates, and a wrong one would give a double.

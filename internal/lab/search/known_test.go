@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -58,8 +60,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail across a slow or flooded link can be over 30 s late", 931000342, AtLimits},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},
 		{"Mail can be unknown though it left after every loss", 980007473, AtAll},
-		{"Mail can be unknown though the nodes know enough", 1280200394, AtAll},
-		{"Mail can be unknown though the nodes know enough", 1280201238, AtAll},
 		{"A restart with a wrong clock can falsify ages", 1280200949, AtAll},
 		{"A carried message can be unknown though neither end lost a disk", 77001023, AtCouriers},
 		{"A carried message can be unknown though neither end lost a disk", 77001675, AtCouriers},
@@ -95,6 +95,24 @@ func TestASeedWithANeedlessUnknownBreaksNothingElse(t *testing.T) {
 	r := NewTrial(980007473, AtAll).Run()
 	for _, p := range r.Problems {
 		if !strings.HasSuffix(p.What, "but no history of it was lost") || r.Report.Violations.FalseStatus > 1 {
+			t.Error(r)
+		}
+	}
+}
+
+// In these seeds a restored node waits, as only former friends have its latest copies. Here its owner then does as the status says.
+func TestARestoredNodeLosesNothingOnceFormerFriendsAreGivenUp(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, seed := range []uint64{617000195, 617000354, 617000413, 617000419, 617000444, 617000481, 617000482, 618000177} {
+		trial := NewTrial(seed, AtFriends)
+		at := trial.Faults[len(trial.Faults)-1].At + 20*time.Second
+		for i, l := range trial.Links {
+			for _, node := range []int{l.A, l.B} {
+				trial.Faults = append(trial.Faults, scenario.Fault{At: at, Action: scenario.GiveUp, Target: node, Link: i})
+			}
+		}
+		if r := trial.Run(); fails(r) && !r.Problems[0].Harm.OnlyLate() {
 			t.Error(r)
 		}
 	}

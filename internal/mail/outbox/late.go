@@ -21,8 +21,8 @@ func (o *Outbox) passedUnsent(m *message) bool {
 
 // raiseNumbers is for a destination whose last is of a lost term, and above letters that this boot has accepted. Those were
 // offered after all that it has taken. So they get new numbers in the same order, if none of them can have left.
-func (q *queue) raiseNumbers(now time.Duration) {
-	o, last := q.o, q.to.last.Mark
+func (q *queue) raiseNumbers(now time.Duration, last mark.Mark) {
+	o := q.o
 	if q.open.first == nil || q.open.first.number.Term >= last.Term || o.log.Fresh(last) {
 		return
 	}

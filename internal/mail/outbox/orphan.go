@@ -17,7 +17,7 @@ import (
 func (o *Outbox) orphan(now time.Duration, m *message) letter.Orphan {
 	blind, since, accepted := o.log.Past.Blind(), m.place(), m.accepted
 	switch {
-	case blind == mark.FirstTerm(o.Self.Generation):
+	case blind == mark.FirstTerm(o.Self.Generation), !m.bar && o.failedUnsent(m):
 		return letter.Orphan{}
 	case m.bar:
 		queries := m.to.queue.queries
@@ -38,6 +38,24 @@ func (o *Outbox) orphan(now time.Duration, m *message) letter.Orphan {
 		return letter.Orphan{Since: since}
 	}
 	return letter.Orphan{Since: since, Age: max(age, time.Millisecond)}
+}
+
+// lapseKind says whether a letter has ever left. The lack of a note of its era would not do, as 891f273 let letters leave on
+// its friends' word. Any one of those would have told this boot.
+func (o *Outbox) lapseKind(m *message) byte {
+	if m.final == nil && !m.left && m.shared == 0 && o.log.Friends.Heard() {
+		return kindUnsentLapse
+	}
+	return kindLapse
+}
+
+// failedUnsent reports whether a letter had failed without leaving, by a log that has lost nothing up to then. No note can have followed.
+func (o *Outbox) failedUnsent(m *message) bool {
+	if !m.lapsedUnsent || m.lapse == nil || m.bound || m.left || !m.asksFirst {
+		return false
+	}
+	at := m.lapse.Key
+	return at.Term == m.number.Term && o.log.Era() <= at.Term && o.log.Past.HasAllUpTo(at)
 }
 
 // mayBeOutdated reports whether an answer about an orphan may be from an era before the one in which that left.

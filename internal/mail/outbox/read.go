@@ -95,7 +95,7 @@ var errLapseUnstored = &mail.Closed{Cause: "it has not yet stored that the deadl
 // state fails if an earlier boot may have shown an outcome that this one does not know to be Confirmed.
 func (o *Outbox) state(now time.Duration, m *message) (mail.Outcome, error) {
 	switch {
-	case m.final != nil && o.log.Reached(maillog.Confirmed, m.final.Key):
+	case m.recalled, m.final != nil && o.log.Reached(maillog.Confirmed, m.final.Key):
 		return o.outcome(m, finals), nil
 	case o.unsure(m):
 		return mail.Outcome{}, maillog.ErrUnsure
@@ -119,7 +119,7 @@ func (o *Outbox) unsure(m *message) bool {
 	if m.final == nil || o.log.Reached(maillog.Confirmed, m.final.Key) {
 		return false
 	}
-	return !o.log.Fresh(m.final.Key) || !m.final.Alias.None() || m.verdict == letter.Unknown && !o.disowned.at[m.lostID()].None()
+	return !o.log.Fresh(m.final.Key) || m.recalled || !m.final.Alias.None() || m.verdict == letter.Unknown && !o.disowned.at[m.lostID()].None()
 }
 
 // Sent returns the state of a message.

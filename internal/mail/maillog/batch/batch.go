@@ -45,7 +45,14 @@ const (
 	// LetterKind and EntryKind hold the bodies of messages.
 	LetterKind = FirstKind
 	EntryKind  = 2 * FirstKind
+	// AckKind and FreedKind only free entries.
+	AckKind, FreedKind = EntryKind + 3, EntryKind + 6
 )
+
+// Judges reports whether a kind of record may say what became of an incoming letter. Those of the inbox and of an import do.
+func Judges(kind byte) bool {
+	return kind == KindWitnessed || kind == KindLater || EntryKind <= kind && kind < EntryKind+2*FirstKind && kind != AckKind && kind != FreedKind
+}
 
 // Sizes, in bytes.
 const (
@@ -69,6 +76,7 @@ type Batch struct {
 	Later  bool          // see Import.AppendLater and copier.postpone
 	Ahead  bool          // see Log.AppendAhead
 	Lack   Lack          // see outline.go
+	Judges bool          // some record in it does
 	branch uint8         // see Key
 	Body   []byte        // until it is Kept
 	At     time.Duration // when it was written, and then when it became Safe

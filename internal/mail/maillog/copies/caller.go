@@ -32,7 +32,9 @@ func (g *Guard) call(now time.Duration, f *friend) (next time.Duration) {
 		g.friends.office.Unanswered(now, f.name) // a restored node has a new place in the mesh
 		g.friends.office.Send(now, f.name, post.Upkeep, payload)
 	}
-	f.calledAt = now
+	if f.calledAt = now; f.seenOff || !f.met {
+		g.friends.repeatFarewell(now, f.name)
+	}
 	return now + callGap
 }
 
@@ -60,7 +62,7 @@ func (g *Guard) Called(now time.Duration, name identity.Name, held keeper.State)
 	g.friends.askCaller(now, name, retired[name])
 }
 
-// repeatFarewell is for a caller that was retired. It may have been off then, and must not pass its copy off as the latest.
+// repeatFarewell is for a name that may have been retired. It may have been off then, and must not pass its copy off as the latest.
 func (fs *Friends) repeatFarewell(now time.Duration, name identity.Name) {
 	if at := fs.retired[name]; fs.stance.phase == open && !at.None() && fs.roster.answering != 0 {
 		fs.office.Send(now, name, post.Upkeep, (&keeper.Frame{Kind: keeper.Stranger, Erased: at}).Encode())

@@ -44,12 +44,18 @@ func (fs *Friends) withSignature(r *request, m *keeper.Message) []*keeper.Messag
 	dropsProof := m.Verb == keeper.Drop && r.highest.Less(m.Floor)
 	_, _, two := m.Parts()
 	unreadable := (two || len(m.Patches) > 0) && !f.signed // to an earlier release, which an image from before this boot may have
+	if fs.stance.phase != open && m.Verb == keeper.Friends {
+		listed := *m
+		listed.Friends = fs.secrets.withGist(m.Friends, fs.gist(m.Safe))
+		return []*keeper.Message{&listed}
+	}
 	if fs.stance.phase != open || !dropsProof && !unreadable && m.Verb != keeper.Mark && m.Verb != keeper.Refill && m.Verb != keeper.Friends {
 		return []*keeper.Message{m}
 	}
 	f.signed = f.signed || r.highest.Boot == fs.boot
 	signed := &keeper.Message{Verb: keeper.Friends, State: m.State}
-	if signed.Friends = fs.secrets.signMark(f.Friends, r.highest); m.Verb == keeper.Mark || m.Verb == keeper.Friends {
+	list := fs.secrets.withGist(f.Friends, fs.gist(mark.Max(f.Safe, m.Safe)))
+	if signed.Friends = fs.secrets.signMark(list, r.highest); m.Verb == keeper.Mark || m.Verb == keeper.Friends {
 		return []*keeper.Message{signed}
 	}
 	return []*keeper.Message{signed, m}

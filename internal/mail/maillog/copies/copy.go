@@ -66,6 +66,8 @@ type Copier struct {
 	untold     bool          // see watchTold
 
 	filler
+	outcomeLasts func(number mark.Mark) bool // see WatchOutcomes
+
 	unhurried unhurried
 	passages  []passage // of the batches that are not Confirmed, in order
 	out       []*request

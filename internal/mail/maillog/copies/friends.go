@@ -26,6 +26,7 @@ type Friends struct {
 	roster roster
 	friendList
 	clocks
+	delivered deliveries
 
 	heard    bool          // some friend has answered this boot
 	heardAt  time.Duration // the first
@@ -162,6 +163,8 @@ func (fs *Friends) Receive(now time.Duration, from identity.Name, frame *keeper.
 		}
 		fs.listener.Called(now, from, held)
 		fs.repeatFarewell(now, from)
+	case f == nil && frame.IsFarewell() && frame.Erased.None(): // as a former friend says at each start
+		fs.repeatFarewell(now, from)
 	case f == nil || frame.Proof != nil || fs.stance.phase == cloned:
 	case frame.IsFarewell():
 		fs.askAgain(now, f)
@@ -216,7 +219,7 @@ func (fs *Friends) noteAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	}
 	fs.stayedOn, fs.lostCopy = fs.stayedOn || !f.met && m.Steady, fs.lostCopy || m.AdmitsLoss()
 	fs.heard, f.met, f.answered, f.dropped, f.probe = true, true, true, false, true
-	fs.topTerm = max(fs.topTerm, m.Term)
+	fs.topTerm, f.seenOff = max(fs.topTerm, m.Term), false
 	fs.noteReading(f.name, Reading{m.Life, m.Clock, f.askedAt, now})
 	fs.refilled = fs.refilled || m.Whole
 	f.State, f.highest, f.whole, f.leaf, f.life, f.metIn = m.State, m.Highest, m.Whole, m.Leaf, m.Life, m.Life

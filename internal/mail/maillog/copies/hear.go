@@ -63,7 +63,9 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	held, err := g.secrets.openTerm(m.Term, m.Sealed)
 	var signed mark.Mark
 	m.Friends, signed = g.secrets.signedMark(m.Friends)
-	m.Highest = mark.Max(m.Highest, m.Safe)
+	list, gist := g.secrets.cutGist(m.Friends)
+	g.hearGist(gist)
+	m.Friends, m.Highest = list, mark.Max(m.Highest, m.Safe)
 	contradicts := g.phase != behind && (m.Term > g.row.Head.Term || g.lacks(m.Highest))
 	switch {
 	case contradicts && max(m.Term, m.Highest.Term) > g.row.Head.Term && g.state.Term.Overrules(f.name, &held):
@@ -88,6 +90,7 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		g.friends.renew(now, f)
 		return
 	}
+	vague := !f.met && m.Steady && f.readVaguely(now)
 	g.friends.noteAnswer(now, f, m)
 	if c := g.catchUp; c != nil {
 		g.noteParting(f, m)
@@ -97,6 +100,9 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 			g.chooseAgain(now)
 		} else if c.stage == asking && (!f.caller || g.state.Began(local.Restored)) { // else its list may name friends that are long gone
 			g.friends.askListed(now, c, m.Friends, m.Highest)
+		}
+		if vague && c.stage == asking { // it is not asked through the mesh once the log is open
+			g.friends.renew(now, f)
 		}
 		return
 	}

@@ -144,12 +144,20 @@ func (s *Secrets) parseList(sealed string) (asked []identity.Name, retired retir
 
 // retireFormer takes the former friends off the list once each Safe batch is at another that is answering. It makes a new mark
 // for that. So a friend that still names one either has only lower marks, or has heard that it is a friend again.
+// A friend that has dropped the node is retired too, though the settings keep it on the list.
 func (c *Copier) retireFormer(now time.Duration) {
-	if len(c.friends.former) == 0 || slices.ContainsFunc(c.row.Batches[:c.row.After(batch.Safe)], func(b *batch.Batch) bool { return b.Holders&c.roster.answering == 0 }) {
+	dropped := c.roster.those(func(f *friend) bool { return f.dropped && !f.unused && f.erased.None() && !f.seenOff })
+	if len(c.friends.former) == 0 && (dropped == 0 || c.roster.answering&^dropped == 0) ||
+		slices.ContainsFunc(c.row.Batches[:c.row.After(batch.Safe)], func(b *batch.Batch) bool { return b.Holders&c.roster.answering == 0 }) {
 		return
 	}
-	at, retired := c.newMark(now), retirements{}
-	for _, name := range c.friends.former {
+	at, retired, names := c.newMark(now), retirements{}, c.friends.former
+	for _, f := range c.roster.friends {
+		if dropped&f.bit != 0 {
+			names, f.seenOff = append(names, f.name), true
+		}
+	}
+	for _, name := range names {
 		if retired[name] = at; c.friends.stance.keeper != nil && c.roster.answering != 0 {
 			c.friends.stance.keeper.Retire(now, name, at)
 		}

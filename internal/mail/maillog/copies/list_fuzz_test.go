@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"reflect"
 	"testing"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -16,6 +17,17 @@ func FuzzSignedMark(f *testing.F) {
 		}
 		if list, m := s.signedMark(s.signMark(signed, highest)); list != signed || m != highest {
 			t.Fatalf("%q came back as %q with %v", signed, list, m)
+		}
+	})
+}
+
+func FuzzGist(f *testing.F) {
+	s, runs := NewSecrets(identity.NewKeys(identity.Seed{1})), mark.Set{{Mark: mark.Mark{Term: 1, Place: 2, Boot: 3}, Last: 4}}
+	f.Add(runs.Append(runs.Append([]byte("\x01a" + gistBegins))))
+	f.Fuzz(func(t *testing.T, plain []byte) {
+		list, g := s.cutGist(string(s.seal('f', plain)))
+		if again, same := s.cutGist(s.withGist(list, g)); again != list || len(plain) < 4<<10 && !reflect.DeepEqual(same, g) {
+			t.Fatalf("%v came back as %v", g, same)
 		}
 	})
 }

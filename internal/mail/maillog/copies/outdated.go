@@ -6,6 +6,8 @@ import (
 
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/local"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A node may have run on after a friendship ended, with friends that its settings no longer name. It may then have
@@ -37,8 +39,25 @@ func (c *catchUp) mayBeOutdated(f *friend) bool {
 // restsOnLapsed reports whether the friend's copy was kept across a removal, and is later than each that was not.
 func (c *catchUp) restsOnLapsed(f *friend) bool {
 	return f.answered && !f.excused() && f.outdated && !f.blank && !slices.ContainsFunc(c.roster.friends, func(o *friend) bool {
-		return o.answered && !o.blank && !o.outdated && !o.highest.Less(f.highest)
+		return o.answered && !o.blank && !o.outdated && c.keptUp(o, f.highest)
 	})
+}
+
+// keptUp reports whether a friend has come as far as a mark. One that has stayed on may lag by the time for which marks wait.
+func (c *catchUp) keptUp(f *friend, with mark.Mark) bool {
+	if !f.highest.Less(with) || f.unsteady || f.Term != with.Term || !c.Found.Marks.Has(with) {
+		return !f.highest.Less(with)
+	}
+	first, last := wire.Never, time.Duration(0)
+	for _, b := range c.Found.List {
+		if f.highest.Less(b.End()) {
+			if b.Boot != with.Boot || b.Trims {
+				return false
+			}
+			first, last = min(first, b.Clock), max(last, b.Clock)
+		}
+	}
+	return last-first <= markAfter
 }
 
 // doubtSettings makes a restore of a catch-up whose settings prove to be old, as they are on an image.

@@ -59,6 +59,7 @@ type friend struct {
 	dropped  bool      // it has said that this node is not on its list
 	unused   bool      // and that it has never held a batch
 	erased   mark.Mark // or none above this, if it knows
+	seenOff  bool      // and it has been retired since; see Copier.retireFormer
 	givenUp  bool      // for the catch-up that is under way
 	retired  bool      // likewise; see Friends.review
 	named    mark.Mark // the highest at any friend whose list has it

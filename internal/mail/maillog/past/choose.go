@@ -16,6 +16,7 @@ type Evidence struct {
 	Terms  []HeldTerm  // the node's own first
 	Safe   []mark.Mark // that were Safe
 	Erased []mark.Mark // the highest at friends that have dropped the node; they may have been Safe
+	Quiet  mark.Set    // see quiet.go
 	Held   []Listing
 	Sign   Sign
 	Doubt  string // why history may be gone for good, or empty
@@ -122,12 +123,11 @@ func (e *Evidence) follow(newest Term, above mark.Term, newTerm func(mark.Term) 
 		above = above.AfterLoss()
 	}
 	c.Proposal = Term{ID: newTerm(above), Era: c.Newest.Era, forks: slices.Clip(c.Newest.forks), waivers: slices.Clip(c.Newest.waivers)}
-	if e.keepTails(&c, slices.DeleteFunc(h.unseen, func(f *Finding) bool { return !stands(f) })); e.Doubt != "" {
-		c.Proposal.Era = c.Proposal.ID
-	}
+	e.keepTails(&c, slices.DeleteFunc(h.unseen, func(f *Finding) bool { return !stands(f) }))
 	if c.Proposal.blind = newest.blind; e.Blind {
 		c.Proposal.blind = c.Proposal.ID
 	}
+	e.chooseEra(&c, !forked && h.missesOnly(e.Quiet, trusted, e.Safe))
 	if forks := h.forks(kept); forks != nil {
 		c.Proposal.forks = append(c.Proposal.forks, forks...)
 	} else if f := h.forkFrom(kept, e.Sign); f != nil {

@@ -172,7 +172,7 @@ func TestARecordThatATrimCarriesIsAsUnsafeAsItWas(t *testing.T) {
 
 func FuzzTerm(f *testing.F) {
 	run := boot(1, 1)
-	f.Add((&Term{2, 1, mark.Set{run}, mark.Set{run}, branches{{1, 2, []uint32{3}}}, []waiver{{2, "far"}}, mark.Set{run}, horizon{[]end{{1, 3, 2, true}}, mark.Set{run}, mark.Set{run}, []tail{{run, mark.Set{run}, 1, 2, true}}, 2, []tail{{holes: mark.Set{run}, since: 2}}, shortfall{true, 1, mark.Set{run}, mark.Set{run}}}, 2}).Append(nil))
+	f.Add((&Term{2, 1, mark.Set{run}, mark.Set{run}, branches{{1, 2, []uint32{3}}}, []waiver{{2, "far"}}, mark.Set{run}, horizon{[]end{{1, 3, 2, true}}, mark.Set{run}, mark.Set{run}, []tail{{run, mark.Set{run}, 1, 2, true}}, 2, []tail{{holes: mark.Set{run}, since: 2}}, shortfall{true, 1, mark.Set{run}, mark.Set{run}}}, 2, mark.Set{run}}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if read, err := ParseTerm(b); err == nil {
 			if again, err := ParseTerm(read.Append(nil)); err != nil || !reflect.DeepEqual(again, read) {

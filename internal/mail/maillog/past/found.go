@@ -82,13 +82,13 @@ func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
 		if record.Data[0] >= batch.FirstKind && !b.Has(record.Mark) {
 			f.carry(record.Mark)
 		}
-		b.Later = b.Later || record.Data[0] == batch.KindLater
 		if record.Data[0] == batch.KindStub {
 			if b.Lack = batch.Awaited; s.outlines == nil {
 				s.outlines = map[mark.Mark]*Finding{}
 			}
 			s.outlines[b.Mark] = f
 		}
+		b.Later, b.Judges = b.Later || record.Data[0] == batch.KindLater, b.Judges || batch.Judges(record.Data[0])
 		if record.Data[0] == batch.KindWitnessed {
 			f.witnessed = wire.NewReader(record.Data[1:]).Uvarint()
 		}

@@ -37,7 +37,10 @@ func (e *Evidence) keepTails(c *Choice, unseen []*Finding) {
 		unseen = unseen[n:]
 	}
 	// A doubt since has already covered it.
-	if slices.ContainsFunc(slices.Concat(e.Safe, e.Erased), func(m mark.Mark) bool { return c.Newest.Unseen(m) && c.Newest.Era <= m.Term && !e.Found.Marks.Has(m) }) {
+	missing := func(m mark.Mark) bool {
+		return c.Newest.Unseen(m) && c.Newest.Era <= m.Term && !c.Newest.quiet.Has(m) && !e.Found.Marks.Has(m)
+	}
+	if slices.ContainsFunc(slices.Concat(e.Safe, e.Erased), missing) {
 		e.Doubts(NoCopyLeft)
 	}
 }

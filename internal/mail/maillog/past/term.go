@@ -25,6 +25,7 @@ type Term struct {
 	horizon
 
 	blind mark.Term // see Term.Blind
+	quiet mark.Set  // the Safe marks that this era has done without; see quiet.go
 }
 
 // A waiver says that a friend was given up in the catch-up that made a term.
@@ -63,7 +64,11 @@ func (t *Term) Append(b []byte) []byte {
 	if len(t.ends) == 0 && t.Blind() == t.ID {
 		return b
 	}
-	return t.blind.Append(t.horizon.append(t.replaced.Append(append(b, 0)))) // no waiver is of term 0
+	b = t.blind.Append(t.horizon.append(t.replaced.Append(append(b, 0)))) // no waiver is of term 0
+	if len(t.quiet) == 0 {
+		return b
+	}
+	return t.quiet.Append(b)
 }
 
 // ParseTerm decodes one of any release.
@@ -85,6 +90,9 @@ func ParseTerm(b []byte) (Term, error) {
 	}
 	if r.Len() > 0 {
 		t.blind = mark.ReadTerm(r)
+	}
+	if r.Len() > 0 {
+		t.quiet = mark.ReadSet(r)
 	}
 	return t, r.Close()
 }
