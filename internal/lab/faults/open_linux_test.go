@@ -5,13 +5,9 @@ var open = map[string][]string{
 	"A copy from before the upgrade voids what is edited by hand before its first start": {
 		"old_folder_voids_what_its_owner_has_just_made",
 	},
-	"Mail can be unknown though the nodes know enough": {
+	"Mail can be unknown though it never left": {
 		"blackout_makes_an_old_loss_look_new",
 		"upgrade_old_friend_makes_waiting_mail_unknown",
-		"ka8_cancelled_letter_ends_unknown",
-	},
-	"An image can undo a cancel that only a newer friend knows of": {
-		"untold_former_friend_undoes_a_cancel:unheard",
 	},
 	"Mail is late after a switch to a spare address that is far slower": {
 		"failover_to_a_far_spare_is_late",
