@@ -16,6 +16,9 @@ type Timer struct {
 
 func (t *Timer) timer() *Timer { return t }
 
+// IsSet reports whether it is in a Heap.
+func (t *Timer) IsSet() bool { return t.place != 0 }
+
 // Timed is a pointer to a thing that embeds a Timer.
 type Timed interface{ timer() *Timer }
 

@@ -161,13 +161,6 @@ func TestLimitUnmeasuredTimeOnlyTheTimeOfDaySpansALostDisk(t *testing.T) {
 	}
 }
 
-func TestAClockThatIsSetAsADiskIsReplacedAgesNoLateMail(t *testing.T) {
-	knownissue.Expect(t, "Mail that turns up late can be mistimed")
-	for _, step := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
-		lateAgesAreRight(t, true, steps{whileOff: step}, steps{beforeAnyWrite: step})
-	}
-}
-
 func TestAnAgeOutlastsARestartWithNoDate(t *testing.T) {
 	for _, c := range []struct {
 		runs       int

@@ -74,6 +74,8 @@ func (b *Box) open(now time.Duration) {
 	b.loading, b.clocks, b.inbox, b.outbox, b.alerts, b.annex, b.couriers = nil, l.clocks, l.inbox, l.outbox, l.alerts, l.annex, l.couriers
 	b.runs, b.outbox.SlowestLink = l.runs, b.slowestLink
 	b.log.Discount(b.clocks.Jump(now, b.log.Off()) - b.clocks.Lag(now, b.log.SetBy()))
+	b.clocks.Retime(now)
+	b.alerts.Retime(now, b.clocks.Retimings())
 	own := ownDesk{b.outbox, b, mail.OwnTray}
 	b.desk = own
 	if empty := l.archive.Open(own); !empty {

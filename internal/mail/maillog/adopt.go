@@ -43,5 +43,6 @@ func (l *Log) adopt(found *past.Findings) {
 	if len(list) > 0 {
 		l.setClock(list[len(list)-1])
 		l.findSkews(list)
+		l.gaps = findGaps(list)
 	}
 }

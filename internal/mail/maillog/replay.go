@@ -60,7 +60,7 @@ func (l *Log) Replay() iter.Seq[Record] {
 }
 
 // BeginReplay is for an open log whose users are about to be made anew. It writes no batch until EndReplay.
-func (l *Log) BeginReplay() { l.replay, l.trimmer.users = l.newReplay(), nil }
+func (l *Log) BeginReplay() { l.replay, l.trimmer.users, l.retimings = l.newReplay(), nil, nil }
 
 // ReplayStep gives the next few records, as Replay would, and reports whether those were the last.
 func (l *Log) ReplayStep(visit func(Record)) (done bool) {

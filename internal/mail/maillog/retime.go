@@ -1,0 +1,66 @@
+package maillog
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/maillog/past"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// A Retiming makes the records of one boot, and all earlier ones, older or younger. The log's clock cannot be set instead,
+// since later records have been timed by it.
+type Retiming struct {
+	Of mark.Mark     // any record of that boot
+	At mark.Mark     // its own. A record that is carried forward after that has its new times.
+	By time.Duration // how much older they are
+}
+
+// Retimes reports whether that applies to a record which lies there, and has times from when that mark was made.
+func (l *Log) Retimes(r Retiming, made mark.Mark, home Home) bool {
+	return (made.Boot == r.Of.Boot || l.Key(made).Less(l.Key(r.Of))) && (home.Batch == nil || !l.Key(r.At).Less(home.Batch.Key()))
+}
+
+// Retimed is the sum of all the retimings that apply.
+func (l *Log) Retimed(made mark.Mark, home Home) (by time.Duration) {
+	for _, r := range l.retimings {
+		if l.Retimes(r, made, home) {
+			by += r.By
+		}
+	}
+	return by
+}
+
+// SetRetimings is for the user that stores them.
+func (l *Log) SetRetimings(all []Retiming) { l.retimings = all }
+
+// A gap is what the log's clock has counted from a boot's last batch to the next boot's first.
+type gap struct {
+	after  mark.Mark
+	length time.Duration
+}
+
+func findGaps(list []*past.Finding) (gaps []gap) {
+	for i, f := range list[1:] {
+		if last := list[i]; f.Boot != last.Boot && f.Clock > last.Clock {
+			gaps = append(gaps, gap{last.EndKey(), f.Clock - last.Clock})
+		}
+	}
+	return gaps
+}
+
+// Guessed is the most that the time of day can have added to the clock since a record, as far as the batches still show.
+func (l *Log) Guessed(since mark.Mark) time.Duration {
+	guessed := l.guessed
+	for _, g := range l.gaps {
+		if !g.after.Less(l.Key(since)) {
+			guessed += g.length
+		}
+	}
+	return guessed
+}
+
+// KeptIn is the term in which a record turned up late, or 0.
+func (l *Log) KeptIn(m mark.Mark) mark.Term {
+	keptIn, _ := l.Past.Late(m)
+	return keptIn
+}

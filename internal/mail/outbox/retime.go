@@ -1,0 +1,23 @@
+package outbox
+
+import (
+	"maps"
+	"slices"
+
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// Retime moves the ages and deadlines of letters, before Open or after. One with a shared body is as old as its origin.
+func (d Door) Retime(r maillog.Retiming, origin func(BodyID, mark.Mark) mark.Mark) {
+	o := d.o
+	for _, m := range slices.SortedFunc(maps.Values(o.byNumber), byNumber) {
+		if m.to == nil || m.unsettled == nil || m.final != nil || !o.log.Retimes(r, origin(m.shared, o.placeOf(m)), m.home) {
+			continue
+		}
+		m.accepted, m.due = m.accepted-r.By, max(0, m.due-r.By)
+		if m.lapse == nil && m.IsSet() {
+			o.deadlines.Set(m, m.due)
+		}
+	}
+}
