@@ -1,16 +1,19 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 const (
 	ageWithin    = time.Second
 	longestOff   = 40 * 24 * time.Hour // that a node counts
 	longestStart = 10 * time.Second    // for which it waits for a friend
+	unmended     = 3 * time.Second     // a smaller error is left alone
 	drift        = 50
 )
 
@@ -22,31 +25,52 @@ func (j *judge) checkAge(row int, read history.Read) {
 	if m.answer == history.Accepted {
 		latest = max(m.answered, m.repeated)
 	}
-	keepers := []life{j.lives[r.From], j.lives[r.To]}
-	if r.Couriers {
-		keepers = j.lives
-	}
 	within := func(older, younger time.Duration) bool {
 		return m.offered-ageWithin-older <= accepted && accepted <= latest+ageWithin+younger
 	}
 	switch {
 	case read.Age == 0 || within(0, 0):
-	case within(ageSlack(keepers, m.offered, read.At)):
+	case within(j.ageSlack(r, m.offered, read.At)):
 		j.limit(report.UnmeasuredTime)
 	default:
 		j.falseState(row, report.Wrong, read.At, "read %s with the age %s", moment(read.At), read.Age)
 	}
 }
 
-func ageSlack(keepers []life, first, last time.Duration) (older, younger time.Duration) {
-	for i := range keepers {
-		if !keepers[i].stepsBetween(dawn, last+1) {
+func (j *judge) ageSlack(r scenario.Row, first, last time.Duration) (older, younger time.Duration) {
+	for node := range j.lives {
+		if l := &j.lives[node]; node != r.From && node != r.To && !r.Couriers || !l.stepsBetween(dawn, last+1) {
 			continue
 		}
-		early, late := keepers[i].deadlineSlack(first, last, longestOff)
-		if older, younger = older+early, younger+late; early+late > 0 { // a friend that corrects it errs towards too young
+		early, late := j.lives[node].deadlineSlack(first, last, longestOff)
+		if early+late > 0 { // a friend that corrects it errs towards too young
 			younger += longestStart + last/drift
 		}
+		if node == r.To && j.witnessed(node, first, last, false) || node == r.From && j.witnessed(node, first, last, true) {
+			early, late = min(early, unmended+last/drift), 0
+		}
+		older, younger = older+early, younger+late
 	}
 	return older, younger
+}
+
+// witnessed reports whether a node kept its disk between two times, and had the same run of some friend in reach in each of
+// its own. A sender must have had it from each start on, since the letter may leave at any time.
+func (j *judge) witnessed(node int, first, last time.Duration, sender bool) bool {
+	l := &j.lives[node]
+	return l.lost(first, last) > last && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		from, until := first-resumeWithin, forever
+		for _, off := range l.off {
+			if off.To < first || off.From > last {
+				continue
+			}
+			if !j.couldCopy(node, e, resumeWithin, from, min(until, off.From)) {
+				return false
+			}
+			if from = off.To; sender {
+				until = min(from, last) + resumeWithin
+			}
+		}
+		return j.lives[e.Friend].absent.UpThrough(first-resumeWithin, last) && j.couldCopy(node, e, resumeWithin, from, min(until, max(last, min(from, last)+resumeWithin)))
+	})
 }

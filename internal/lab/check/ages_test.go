@@ -12,6 +12,7 @@ func TestAnAgeIsRightUnlessAClockWasSet(t *testing.T) {
 	aged := func(r run, age float64) {
 		r.send(1, 0, 2).deliver(11, func(read *history.Read) { read.Age = sec(age) })
 	}
+	stepWhileOff := func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute) }
 	runCases(t, map[string]func(run){
 		"ok: nearly right":                 func(r run) { aged(r, 9.5) },
 		"false_status: too young":          func(r run) { aged(r, 8) },
@@ -20,13 +21,16 @@ func TestAnAgeIsRightUnlessAClockWasSet(t *testing.T) {
 		"false_status: a relay's clock":    func(r run) { r.step(2, 1, time.Hour); aged(r, 8) },
 		"false_status: an end's clock":     func(r run) { r.step(0, 2, time.Hour); aged(r, 8) },
 		"false_status: it follows a step":  func(r run) { r.step(2, 0, time.Hour); aged(r, 3610) },
-		"false_status: more than the step": func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute); aged(r, 80) },
+		"false_status: more than the step": func(r run) { stepWhileOff(r); r.outage(scenario.Kill, 1, 3, 9); aged(r, 80) },
 		"false_status: a step after it": func(r run) {
 			r.outage(scenario.Kill, 0, 3, 9)
+			r.outage(scenario.Kill, 1, 3, 9)
 			r.outage(scenario.Kill, 0, 20, 25)
 			r.step(21, 0, time.Minute)
 			aged(r, 70)
 		},
-		"ok: a step while its node is off": func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute); aged(r, 70) },
+		"false_status: a friend stayed on": func(r run) { stepWhileOff(r); aged(r, 70) },
+		"ok: its friend was off too":       func(r run) { stepWhileOff(r); r.outage(scenario.Kill, 1, 3, 9); aged(r, 70) },
+		"ok: its friend came late":         func(r run) { stepWhileOff(r); r.outage(scenario.Cut, 0, 3, 10); aged(r, 70) },
 	})
 }
