@@ -33,7 +33,8 @@ So it is if the log must be trimmed for room or memory while they are away or th
 
 ## Still open: freed mail (KA57)
 
-A log may keep 64 bytes of waste for each remembered message, and 384 KiB when it is quiet. `TestFreedMailHoldsUpNoCatchUp` is expected to fail, with 300 kB at 64 kbit/s.
+A log may keep as much waste as it has live records, bulk included, and 64 bytes more for each remembered message. `TestFreedMailHoldsUpNoCatchUp` is expected to fail, with 300 kB at 64 kbit/s.
+So history can still cost half of what it did. In `history_holds_up_a_catch_up`, 720 kB of emptied photos at 128 kbit/s keep a node closed for 47 s, and for 100 s with its friend on 9ca07a8 (real processes, one run each).
 
 Bodies could be bulk too. But only a replay shows which are live, and that comes after the term is agreed. A live body that then failed to come would be a loss with no doubt.
-Bodies also go to friends as patches, which need one seal. Trimming sooner would [copy all live records more often](../packed-history.md). Neither was built.
+Bodies also go to friends as patches, which need one seal. Trimming sooner would [copy all live records more often](../packed-history.md). Sending friends blanked batches would make a letter lapse whose outcome is then lost. None was built.

@@ -11,3 +11,9 @@
 - **Guessed:** that the router sends ever more slowly, because it rewrites its inbox.
 - **Measured:** the cost comes in rounds, and does not grow. Near the bound the heap sat at `GOMEMLIMIT`, with 130 collections a second, and the index was its largest part. A thousand readings took 1.2 s of processor time at first, 11 s during the first rewrite, and 3 to 5 s after it. The test machine's load did the rest: on a calmer one, the same code sent all 30,000 in time.
 - **Fix:** [a smaller index](dead-records-killed-the-first-start.md). The unchanged script then held on a busy machine, with 26,615 readings in 23.5 MiB, where it had taken 25.7. That was one run. It needs 25,000, so a busier machine can still stop it in its set-up.
+
+## Why its set-up can stop
+
+Nothing stalls. The script has 240 s in all, of which the history and the photos took 40. So 25,000 readings, one at a time, must average under 8 ms.
+Each took 1.3 to 2 ms of processor time in the script and 2 to 4 at the office. At the router it took 1.9 ms at first, and 4 to 8 later.
+That run held with 26,997 readings in 23.8 MiB, on four cores of a machine with a load of 45. The script is unchanged.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func init() { sectorPatience = 16 * time.Millisecond }
@@ -67,5 +68,23 @@ func TestAReadErrorInAFriendsLogIsLeftToTheNextOpening(t *testing.T) {
 	first, _ := r.reopen().Span("clinic")
 	if failure = syscall.EIO; r.Read("clinic", first) != nil || r.broke.Load() == nil {
 		t.Error("the record counts as lost")
+	}
+}
+
+func TestASegmentThatCanBeReadAgainMuchLaterIsKept(t *testing.T) {
+	knownissue.Expect(t, "A long read error in one place can lose mail that has no copy")
+	r, _ := healthy(t)
+	bad := r.segments(disk.Own)[0]
+	r.reading = func(path string, _ int64, n int) (int, error) {
+		if path == bad {
+			return 0, syscall.EIO
+		}
+		return n, nil
+	}
+	_, next := r.reopen().Span(disk.Own)
+	must(t, r.do(disk.Own, disk.Write{Append: numbered(1, 1), DropBelow: next})) // as after the catch-up
+	r.reading = nil
+	if r.reopen(); !exists(bad) {
+		t.Error("the segment is gone")
 	}
 }
