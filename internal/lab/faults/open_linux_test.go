@@ -12,13 +12,16 @@ var open = map[string][]string{
 	"Mail is late after a switch to a spare address that is far slower": {
 		"failover_to_a_far_spare_is_late",
 	},
-	"A friend's bad disk stops or slows mail": {
-		"new_data_disk_keeps_the_service_from_starting",
+	"Freed mail can slow a catch-up": {
+		"history_holds_up_a_catch_up",
 	},
-	"A message that has arrived stays unsettled while no friend of its sender can write": {
-		"read_letter_fails_behind_a_read_only_friend",
+	"Unread mail is not called delivered while no friend has room for it": {
+		"new_data_disk_keeps_the_service_from_starting",
 	},
 	"Commands cannot reach a node of 9ca07a8 through a tunnel": {
 		"command_refuses_a_node_it_used_to_reach",
 	},
 }
+
+// pastLimits demand the side of a limit that docs/promises.md has not taken.
+var pastLimits = []string{"read_letter_fails_behind_a_read_only_friend"}

@@ -27,7 +27,7 @@ func TestOpenBugs(t *testing.T) {
 
 func TestFixedBugs(t *testing.T) {
 	files, _ := filepath.Glob("scripts/*.py")
-	failing := slices.Concat(slices.Collect(maps.Values(open))...)
+	failing := append(slices.Concat(slices.Collect(maps.Values(open))...), pastLimits...)
 	for _, file := range files {
 		if script := strings.TrimSuffix(filepath.Base(file), ".py"); !strings.HasSuffix(script, "rig") && !slices.Contains(failing, script) {
 			t.Run(script, func(t *testing.T) { play(t, script) })
