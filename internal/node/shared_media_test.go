@@ -111,7 +111,7 @@ func (s radioStreet) flood(net *sim.Network, size int) (offered int) {
 }
 
 // Each copy is late, and another friend would be no sooner. With copies and headers, all that is offered would cross
-// the channel about seven times.
+// the channel about seven times. What is accepted must fill it during the flood, and for the 10 s that a flooded path may have waiting.
 func TestAFloodOnASharedChannelDrains(t *testing.T) {
 	long.Test(t)
 	for _, s := range []radioStreet{{10, 8, 250, 0, 1000}, {12, 6, 400, 0.02, 50}} {
@@ -127,10 +127,46 @@ func TestAFloodOnASharedChannelDrains(t *testing.T) {
 					status := net.Node(name).Status().Mail
 					accepted, pending = accepted+int(status.Accepted), pending+status.Pending
 				}
-				if read := len(net.Inbox(nth(0))); pending > 0 || read != accepted || accepted < min(8, 64_000/size)*(s.homes-1) {
+				work := time.Duration(float64(7*accepted*size) * 8 / s.kbitPerS * float64(ms))
+				if read := len(net.Inbox(nth(0))); pending > 0 || read != accepted || work < 30*time.Second {
 					t.Errorf("after %s, %d of %d letters have arrived, and %d are pending", 9*airtime, read, accepted, pending)
 				}
 			})
+		}
+	}
+}
+
+func TestABurstOnASharedChannelIsSoonRefused(t *testing.T) {
+	s := radioStreet{10, 8, 250, 0, 1000}
+	net, _ := s.start(t, 0, 1)
+	net.Run(2 * time.Minute)
+	var answers []*sim.Answer
+	for range 20 {
+		for i := 1; i < s.homes; i++ {
+			answers = append(answers, net.Send(nth(i), offer(nth(0), 16_000)))
+		}
+		net.Run(100 * ms)
+	}
+	net.Run(5 * time.Second)
+	if kept := slices.DeleteFunc(answers, func(a *sim.Answer) bool { return a.Err != nil }); len(kept) > len(answers)/2 {
+		t.Errorf("%d of %d offers were not refused", len(kept), len(answers))
+	}
+}
+
+func TestABurstOnQuickLinksWithNoRateIsNotRefused(t *testing.T) {
+	for _, delay := range []time.Duration{ms, 40 * ms, 300 * ms, 600 * ms} {
+		for _, friends := range []int{1, 5} {
+			links, names := spokes(friends)
+			for i := range links {
+				links[i].Delay = delay
+			}
+			net := settled(t, 1, links...)
+			for i := range 6 {
+				net.Send("hub", offer(names[i%friends], 60_000))
+			}
+			if net.Run(resumption); net.Node("hub").Status().Mail.Accepted != 6 {
+				t.Errorf("%d friends, %s away: %d of 6 photos were accepted", friends, delay, net.Node("hub").Status().Mail.Accepted)
+			}
 		}
 	}
 }

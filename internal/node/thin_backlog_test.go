@@ -112,3 +112,17 @@ func TestAQueueLeavesAThinBridgeWhenTheFibreIsBack(t *testing.T) {
 		expectInbox(t, net, senders*each, 10*time.Second)
 	})
 }
+
+func TestPiecesOfFailedLettersCrossNoMore(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		letter, bridge := offer("clinic", 16_000), cable(nth(100), eastern(nth(0)), 20*ms, 10)
+		letter.Deadline = 3 * time.Minute
+		net := strandedTown(t, seed, 24, repeated(letter, 8), bridge)
+		net.Run(2*time.Minute + resumption)
+		before := net.Counters(bridge.A, bridge.B).OtherBytes
+		net.Run(resumption)
+		if crossed := net.Counters(bridge.A, bridge.B).OtherBytes - before; crossed > 8000 {
+			t.Errorf("%d bytes crossed from 30 s after the last deadline", crossed)
+		}
+	})
+}

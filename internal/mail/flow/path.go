@@ -95,6 +95,9 @@ func (p *Path[T]) windowFor(urgent bool) float64 {
 		least := min(max(datagram+overhead, p.waiting.cost()/16), firstWindow)
 		window = max(least, min(window, float64(relay.Allowance(p.limit)/2)))
 	}
+	if p.limit.Load > 1 && p.sharers > 1 { // a window for each of many names would commit minutes of mail to one bridge
+		window = min(window, max(datagram+overhead, float64(max(2*firstWindow, relay.Allowance(p.limit))/p.sharers)))
+	}
 	return window
 }
 

@@ -15,6 +15,7 @@ type way struct {
 	known   bool        // the limit is the way's own
 	assumed field.Limit // for refusals, until it is
 	counted counts      // in Loaded
+	sharers int         // the paths that were counted there
 
 	yields   bool
 	slowness time.Duration
@@ -102,6 +103,7 @@ func Weigh[T any](l *Loaded, now time.Duration, p *Path[T]) {
 	}
 	l.paths, l.scattered = l.paths+p.counted.paths-was.paths, l.scattered+p.counted.scattered-was.scattered
 	l.bytes, l.light = l.bytes+p.counted.bytes-was.bytes, l.light+p.counted.light-was.light
+	p.sharers = l.paths
 }
 
 // Fits reports whether a way with that limit has room for a body of that size. The path is nil if its name has no mail.

@@ -169,7 +169,11 @@ func (n *Node) Commit(log string, write disk.Write) {
 	if n.Memory.Commit(log, write); n.Stalled {
 		return
 	}
+	written := n.Memory
 	n.world.events = append(n.world.events, func() {
+		if n.Memory != written {
+			return
+		}
 		if n.Complete(log); n.keeper != nil {
 			n.keeper.Synced(log, nil)
 		} else {

@@ -45,7 +45,7 @@ func (o *Outbox) stage(now time.Duration, h *heldOffer, tag letter.Tag) bool {
 		o.writeStagedTo(now, to)
 		return false
 	}
-	stage := o.log.Copier.Stage(h.offer.Body, letter.PieceSize)
+	stage := o.log.Copier.Stage(now, h.offer.Body, letter.PieceSize)
 	if stage == nil && !o.stages(to) {
 		return false
 	}
@@ -116,14 +116,11 @@ func (o *Outbox) stagedBytes() (bytes int) {
 
 // admitToStage refuses a body that would wait too long for the others to reach the node's friends.
 func (o *Outbox) admitToStage(now time.Duration, offer *mail.Offer) error {
-	if len(o.staged) == 0 || offer.To == o.name {
+	f := o.log.Copier.Forecast(now, len(offer.Body))
+	if !f.Sure || f.Wait < flow.Patience || offer.To == o.name {
 		return nil
 	}
-	wait, staged := o.log.Copier.Staging(len(offer.Body), now >= o.staged[0].offeredAt+flow.Patience/4)
-	if !staged || wait < flow.Patience {
-		return nil
-	}
-	return &mail.Busy{Cause: errBacklog.Cause, RetryAfter: min(time.Minute, (wait - flow.Patience + time.Second).Truncate(time.Second))}
+	return &mail.Busy{Cause: errBacklog.Cause, RetryAfter: min(time.Minute, (f.Wait - flow.Patience + time.Second).Truncate(time.Second))}
 }
 
 // refuseStaged is for an Outbox that is closing.

@@ -82,7 +82,7 @@ func (w *speller) packet(b []byte) []byte {
 	var space [mostOptions]byte
 	options := p.appendOptions(space[:0])
 	if w.roomy {
-		options = p.appendSpare(options)
+		options = p.appendSpare(options, w.now)
 	}
 	b = append(b, p.kindByte()|wire.Bit(p.Upkeep, upkeepBit)|wire.Bit(p.Congested, congestedBit)|wire.Bit(p.near, nearBit)|
 		wire.Bit(len(options) > 0, optionsBit))

@@ -26,7 +26,9 @@ type speed struct {
 	kbitPerS  int
 	rated     bool // else that is a guess
 
-	shownKbitPerS int // by the last bytes that were timed, or 0
+	shownKbitPerS int           // by the last bytes that were timed, or 0
+	shownUntil    time.Duration // it is recent till then, if those were many
+	shownBusy     bool          // see keptBusy
 
 	slowness time.Duration
 	slowAt   time.Duration

@@ -1,7 +1,6 @@
 package copies
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -43,9 +42,7 @@ type share struct {
 type staging struct {
 	shares []share
 	pieces []stretch // that have yet to cross
-
-	timed           stretch
-	timedAt, nextAt time.Duration // when its first byte left, and the first after it, or 0
+	timing
 }
 
 // A stretch is so many bytes of the stream, up to an offset.
@@ -70,44 +67,14 @@ func (s *staging) piecesInFlight() (bytes int) {
 	return bytes
 }
 
-// beginTiming is for a stream that may have got more to send.
-func (f *friend) beginTiming(now time.Duration) {
-	end := f.stream.Acked() + uint64(f.stream.Unacked())
-	if end == f.timed.end {
-		return
-	}
-	if f.nextAt = cmp.Or(f.nextAt, now); f.timed.bytes == 0 {
-		f.timed, f.timedAt, f.nextAt = stretch{end, int(end - f.timed.end)}, f.nextAt, 0
-	}
-}
-
-// crossed takes in what the friend has acknowledged.
-func (f *friend) crossed(now time.Duration) {
-	acked := f.stream.Acked()
-	f.pieces = slices.DeleteFunc(f.pieces, func(p stretch) bool { return p.end <= acked })
-	for t := f.timed; t.bytes > 0 && t.end <= acked; t = f.timed {
-		shown := max(1, int(airtime(t.bytes, 1)/max(now-f.timedAt, time.Millisecond)))
-		if f.timed.bytes = 0; t.bytes >= leastStaged || shown > f.shownKbitPerS {
-			f.shownKbitPerS = shown
-		}
-		f.beginTiming(now)
-	}
-}
-
-// airtime goes by the link's rate if that is known, and else by the least that it has lately shown.
-func (f *friend) airtime(bytes int) time.Duration {
-	if f.rated || f.shownKbitPerS == 0 {
-		return airtime(bytes, int64(f.kbitPerS))
-	}
-	return airtime(bytes, int64(f.shownKbitPerS))
-}
-
 // clearsIn is how long the friend's link needs for what it has been given, and so many bytes more.
-func (f *friend) clearsIn(bytes int) time.Duration {
+func (f *friend) clearsIn(bytes int) time.Duration { return f.airtime(f.toSend() + bytes) }
+
+func (f *friend) toSend() (bytes int) {
 	for _, sh := range f.shares {
 		bytes += len(sh.body) - sh.sent
 	}
-	return f.airtime(bytes + f.stream.Unacked())
+	return bytes + f.stream.Unacked()
 }
 
 // quickest returns the friend that would first have a further body, or nil if none but those can take one.
@@ -123,31 +90,42 @@ func (c *Copier) quickest(bytes int, but uint64) (best *friend) {
 // takesPieces goes by the last session while a new one has no answer.
 func (f *friend) takesPieces() bool { return f != nil && f.stages && (!f.answered || f.takesPatches()) }
 
-// Staging reports whether a body of that size would be staged, and how long it would wait for its turn.
-// That is 0 if the link's rate is unknown, unless it has had time to show it.
-func (c *Copier) Staging(bytes int, shown bool) (wait time.Duration, staged bool) {
+// A Forecast is what the copy of a large body can expect.
+type Forecast struct {
+	Wait   time.Duration // for its turn
+	Sure   bool          // else the links have no rates, and may be far quicker than they have shown
+	Staged bool
+}
+
+// Forecast returns zero for a small body.
+func (c *Copier) Forecast(now time.Duration, bytes int) Forecast {
 	if bytes <= leastStaged {
-		return 0, false
+		return Forecast{}
 	}
-	f := c.quickest(bytes, 0)
-	if !f.takesPieces() || f.airtime(bytes) <= longestQueue {
-		return 0, false
+	for _, f := range c.roster.friends {
+		f.timeSoFar(now)
+	}
+	f, unsent := c.quickest(bytes, 0), 0
+	if f == nil {
+		return Forecast{}
 	}
 	for _, b := range c.row.Batches[c.row.After(batch.Confirmed):] {
 		if b.Holders|b.Sent == 0 {
-			wait += f.airtime(b.Size)
+			unsent += b.Size
 		}
 	}
-	if staged = wait+f.clearsIn(bytes) > longestCopy; !f.rated && !shown {
-		return 0, staged
+	wait, own := f.clearsIn(unsent), f.airtime(bytes)
+	staged := f.takesPieces() && own > longestQueue && wait+own > longestCopy
+	if all, sure := c.together(now, f, unsent+bytes); all > wait {
+		return Forecast{all, sure, staged}
 	}
-	return f.clearsIn(0), staged
+	return Forecast{wait, f.sure(now), staged}
 }
 
 // Stage begins with a body that will leave in pieces of that size. It returns nil for one that can be logged at once.
 // Any other result must be given to Logged or to Unstage.
-func (c *Copier) Stage(body []byte, pieceSize int) *Stage {
-	if _, staged := c.Staging(len(body), false); !staged {
+func (c *Copier) Stage(now time.Duration, body []byte, pieceSize int) *Stage {
+	if !c.Forecast(now, len(body)).Staged {
 		return nil
 	}
 	s := &Stage{body: body, pieceSize: pieceSize, salt: c.friends.random.Uint64()}
