@@ -60,6 +60,7 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail across a slow or flooded link can be over 30 s late", 931000342, AtLimits},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},
 		{"Mail can be unknown though it left after every loss", 980007473, AtAll},
+		{"Mail can be unknown though it never left", 1280201238, AtAll},
 		{"A restart with a wrong clock can falsify ages", 1280200949, AtAll},
 		{"A carried message can be unknown though neither end lost a disk", 77001023, AtCouriers},
 		{"A carried message can be unknown though neither end lost a disk", 77001675, AtCouriers},
