@@ -142,6 +142,7 @@ Each file here is one design decision: the problem, every option with its number
 - [The lab's own cost, and a model of starved processors](lab-cost.md)
 - [Tests lost their ports](ports-in-tests.md)
 - [A second reading of the changed checks and the limits](second-reading-of-the-limits.md)
+- [What needs each of the judges' excuses](what-needs-each-excuse.md)
 - [The clients' record at store format 4](record-of-format-4.md)
 - [First use of people and couriers](first-use-of-people-and-couriers.md)
 - [The clients' record of the faster mail](record-of-the-faster-mail.md)

@@ -96,9 +96,6 @@ func (j *judge) readAgain(row int, read history.Read, acks []history.Ack) {
 	switch {
 	case cursorless && !slices.ContainsFunc(acks, holds):
 		j.r.Counts["reread"]++
-	case read.Recovered && read.ID == m.id && j.cursorOverflowed(row, read):
-		j.r.Counts["recovered_again"]++
-		j.limit(report.LostPlace)
 	case cursorless && j.onOldImage(r.To, m.offered, read.At):
 		j.limit(report.OldImage)
 	case j.forgottenAtAllEnds(row, read.At):

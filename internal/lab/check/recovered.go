@@ -4,12 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
-
-// cursorNames is how many messages a cursor knows by their ids.
-const cursorNames = 32
 
 // takeMark is for a read that is marked as recovered. That excuses its order, so it must be true.
 func (j *judge) takeMark(row int, reader uint, at time.Duration) {
@@ -58,22 +54,6 @@ func (j *judge) putBack(node int, offered, after, by time.Duration) bool {
 func (j *judge) unasked(node int, e scenario.Edge, own loss, by time.Duration) bool {
 	return slices.ContainsFunc(j.lives[node].giveUps, func(g giveUp) bool { return g.link == e.Link && own.To <= g.at && g.at <= by }) ||
 		!j.strangers(e.Link, own.To) && !j.unlistedBy(scenario.Edge{Link: e.Link, Friend: node}).UpThrough(own.To, min(by, own.caughtUp))
-}
-
-// cursorOverflowed reports whether a row's reader has had more old messages than a cursor can name, after a catch-up that
-// a further loss has taken.
-func (j *judge) cursorOverflowed(row int, read history.Read) bool {
-	m, losses := &j.messages[row], j.lives[read.Node].losses
-	return slices.ContainsFunc(losses, func(own loss) bool {
-		old := 0
-		for _, r := range j.h.Reads {
-			other, known := j.rowOf[sentID{r.From, r.ID}]
-			if known && other != row && r.Node == read.Node && r.Reader == read.Reader && m.arrived <= r.At && r.At <= read.At && j.messages[other].offered <= own.caughtUp {
-				old++
-			}
-		}
-		return old >= cursorNames && slices.ContainsFunc(losses, func(next loss) bool { return own.killed < next.killed && next.To <= read.At })
-	})
 }
 
 // takenAlone reports whether a loss may have taken mail to the node itself, which needs no friend.

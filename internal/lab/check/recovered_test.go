@@ -67,24 +67,16 @@ func TestAnImageAloneExcusesOnlyTheOrderOfAnOverdueLetter(t *testing.T) {
 	})
 }
 
-func TestAMarkExcusesADoubleOnlyPastWhatACursorNames(t *testing.T) {
-	twice := func(between int, offered float64, putBack int) func(run) {
-		return func(r run) {
-			r.wipe(1, 2)
-			r.putBack(putBack, 2)
-			first := r.send(1, 0, 2).deliver(8)
-			for range between {
-				r.send(offered, 0, 2).deliver(max(9, offered))
-			}
-			first.read(100, recovered)
+func TestAMarkExcusesNoDouble(t *testing.T) {
+	runCases(t, map[string]func(run){"duplicated: though the cursor is full": func(r run) {
+		r.wipe(1, 2)
+		r.putBack(2, 2)
+		first := r.send(1, 0, 2).deliver(8)
+		for range 32 {
+			r.send(1, 0, 2).deliver(9)
 		}
-	}
-	runCases(t, map[string]func(run){
-		"ok: it is full":                       twice(cursorNames, 1, 2),
-		"duplicated: it has room":              twice(cursorNames-1, 1, 2),
-		"duplicated: new mail takes no room":   twice(cursorNames, 90, 2),
-		"duplicated: its catch-up is not lost": twice(cursorNames, 1, 1),
-	})
+		first.read(100, recovered)
+	}})
 }
 
 func TestAMarkOnALetterThatItsReaderHasHadNeedsALossWithDoubt(t *testing.T) {
