@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -160,4 +161,54 @@ func TestAFirstTextTakesLittleMoreThanItsAirtime(t *testing.T) {
 			t.Errorf("at %v kbit/s it has not arrived", kbitPerS)
 		}
 	}
+}
+
+// bridged starts west and east, which a radio with an airtime of 1% joins between home and clinic, and further links.
+func bridged(t *testing.T, seed uint64, more ...sim.Link) *sim.Network {
+	channel := sim.Medium{Nodes: []identity.Name{"home", "clinic"}, KbitPerS: 9.6, Queue: 64, Frame: 255, Airtime: 1, OnlyBetween: true}
+	links := append(more, cable("west", "home", 5*ms, 1000), cable("home", "clinic", ms, 1000), cable("clinic", "east", 5*ms, 1000))
+	net, err := sim.New(links, sim.Options{Seed: seed, Workers: 1, Media: []sim.Medium{channel}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return net
+}
+
+// afterADetourByRadio has a letter use up the airtime while two wires with that delay are cut, and mends them.
+func afterADetourByRadio(t *testing.T, seed uint64, delay time.Duration) *sim.Network {
+	net, body := bridged(t, seed, cable("home", "hub", delay, 1000), cable("hub", "clinic", delay, 1000)), make([]byte, 10_000)
+	rand.NewChaCha8([32]byte{}).Read(body)
+	net.Run(time.Minute)
+	net.Cut("home", "hub")
+	net.Run(10 * time.Second)
+	net.Send("west", mail.Offer{To: "east", Body: body, Deadline: time.Hour})
+	net.Run(35 * time.Second)
+	net.Restore("home", "hub")
+	arrive(t, net, 30*time.Second, 1, "east")
+	return net
+}
+
+func TestMailGoesRoundARadioWhoseAirtimeIsUsedUp(t *testing.T) {
+	for _, delay := range []time.Duration{5 * ms, 100 * ms, 300 * ms, 400 * ms} {
+		for seed := range uint64(6) {
+			t.Run(fmt.Sprint(delay, seed), func(t *testing.T) {
+				net := afterADetourByRadio(t, seed, delay)
+				if trouble := friendStatus(t, net, "home", "clinic").Trouble; !strings.Contains(trouble, "airtime") {
+					t.Errorf("the radio's trouble is %q", trouble)
+				}
+				net.Run(10 * time.Second)
+				net.Send("home", mail.Offer{To: "east", Body: []byte("need insulin"), Urgent: delay > 100*ms})
+				arrive(t, net, 30*time.Second, 2, "east")
+				deliver(t, net, "east", "west", 30*time.Second)
+			})
+		}
+	}
+}
+
+// The radio is still the best way, and still has the pieces that have gone round it.
+func TestOffersAreTakenBesideAUsedUpRadioWithALongWayRound(t *testing.T) {
+	knownissue.Expect(t, "Offers can be refused beside a radio whose airtime is used up")
+	net := afterADetourByRadio(t, 0, 400*ms)
+	net.Run(30 * time.Second)
+	deliver(t, net, "home", "east", 30*time.Second)
 }

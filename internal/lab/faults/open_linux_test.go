@@ -9,9 +9,6 @@ var open = map[string][]string{
 		"blackout_makes_an_old_loss_look_new",
 		"upgrade_old_friend_makes_waiting_mail_unknown",
 	},
-	"Mail is late after a switch to a spare address that is far slower": {
-		"failover_to_a_far_spare_is_late",
-	},
 	"Freed mail can slow a catch-up": {
 		"history_holds_up_a_catch_up",
 	},

@@ -21,6 +21,8 @@ type Medium struct {
 	Frame    int           // if not 0, the radios are serial ones with frames of this length, and links between them know the rate
 	Airtime  int           // if not 0, the percentage of any hour in which each of those may send
 	KeyUp    time.Duration // how long each packet holds the medium besides, of which no node is told
+
+	OnlyBetween bool // their links to other nodes are wires that do not use it
 }
 
 // serialOverhead is what such a radio adds to a frame.
@@ -36,7 +38,7 @@ func (a aired) Transport() link.Transport { return a.ether.serial }
 
 // aired returns an address of either end of a link, as the other sees it.
 func (s *station) aired(p *port, address node.Endpoint) node.Endpoint {
-	if a := s.aerial; a != nil && a.serial.MTU > 0 && p.peer.aerial != nil && p.peer.aerial.ether == a.ether {
+	if a := s.aerial; a != nil && a.serial.MTU > 0 && a.reaches(p.peer) {
 		return aired{address, a.ether}
 	}
 	return address
@@ -47,8 +49,11 @@ type ether struct {
 	radio.Conditions
 	serial link.Transport // or zero
 	keyUp  time.Duration
+	inner  bool       // see Medium.OnlyBetween
 	turns  []*station // those with packets; the first is sending
 }
+
+func (e *ether) reaches(s *station) bool { return s.aerial != nil && s.aerial.ether == e }
 
 // An aerial is one station's queue for a medium. It outlives the node's process, as a kernel's or a modem's does.
 type aerial struct {
@@ -65,7 +70,7 @@ type queued struct {
 }
 
 func (n *Network) share(m Medium) error {
-	e := &ether{Conditions: radio.Conditions{KbitPerS: m.KbitPerS}, keyUp: m.KeyUp}
+	e := &ether{Conditions: radio.Conditions{KbitPerS: m.KbitPerS}, keyUp: m.KeyUp, inner: m.OnlyBetween}
 	if m.Frame > 0 {
 		e.serial = link.Transport{MTU: m.Frame, Overhead: serialOverhead, BitPerS: int(1000 * m.KbitPerS), Airtime: m.Airtime}
 	}

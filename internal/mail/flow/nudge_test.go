@@ -24,3 +24,12 @@ func TestNudgesPutOffNoTimeout(t *testing.T) {
 		t.Errorf("%d timeouts with nudges, and %d without", with, without)
 	}
 }
+
+func TestALostQuestionIsSoonRepeatedAfterAWaitForACopy(t *testing.T) {
+	var p Path[int]
+	p.Asked(0, 1, 30, 0)
+	p.HeldUp(time.Minute, false)
+	if wait := p.Due() - time.Minute; wait <= 0 || wait > 2*time.Second {
+		t.Errorf("it waits for %s", wait)
+	}
+}

@@ -226,10 +226,22 @@ func longestGap(tries int) time.Duration {
 
 // Delayed says that a datagram is queued on its way, and that more will be heard by then if it stays so.
 // The next notice, or the answer, may have to come back through as long a queue, so the path waits that much longer.
-func (p *Path[T]) Delayed(now, until time.Duration) {
+func (p *Path[T]) Delayed(now, until time.Duration) { p.bePatient(now, until, slowProbeGap) }
+
+// HeldUp is Delayed for a wait on the node's own links. Unless they still have a datagram, those may all be lost, so it
+// is soon asked again.
+func (p *Path[T]) HeldUp(now time.Duration, queued bool) {
+	if queued {
+		p.Delayed(now, now)
+	} else {
+		p.bePatient(now, now, probeGap/2)
+	}
+}
+
+func (p *Path[T]) bePatient(now, until, most time.Duration) {
 	if len(p.flights) > 0 {
 		p.pay(now)
-		way := max(p.Timeout(), 2*min(until-p.waitingSince, slowProbeGap/2))
+		way := max(p.Timeout(), min(2*(until-p.waitingSince), most))
 		p.patientUntil, p.answering = max(p.patientUntil, until+way), true
 		p.markedAt, p.noticedUntil = now, max(p.noticedUntil, p.patientUntil)
 	}

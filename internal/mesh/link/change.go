@@ -31,10 +31,14 @@ func (l *Link) reviewWire(now time.Duration, f *flight, rtt time.Duration) {
 			m.surprise = surprise{rtt, now}
 		}
 	case first.outlasts(now, rtt):
-		m.begin(now, min(first.rtt, rtt))
-		m.surprise, m.periodSamples, m.agreeing, m.confirmations, m.fellAt, m.risesAt = surprise{}, 0, 0, 0, now, now+basePeriod
+		m.beginAnew(now, min(first.rtt, rtt))
 		l.pacer.kbitPerS, l.slowness, l.session.pingOwed = 0, slowness{}, true
 	}
+}
+
+func (m *meter) beginAnew(now, rtt time.Duration) {
+	m.begin(now, rtt)
+	m.surprise, m.periodSamples, m.agreeing, m.confirmations, m.fellAt, m.risesAt = surprise{}, 0, 0, 0, now, now+basePeriod
 }
 
 // relearn forgets what was measured of the wire, if a session's first round trip shows it to be quite another.

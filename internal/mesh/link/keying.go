@@ -20,10 +20,11 @@ type keying struct {
 	quickest time.Duration // round trip on it, or 0
 }
 
-// noteKeying takes a round trip, with the time that its answer was held.
+// noteKeying takes a round trip, with the time that its answer was held. The first ping may have met a queue, and a
+// busy link sends no second. So a lone parcel that is far quicker lowers the measure.
 func (l *Link) noteKeying(f *flight, rtt time.Duration) {
 	k, t := &l.keying, l.address.Transport()
-	if t.BitPerS == 0 || f.size > 0 || rtt < t.exchange()/2 { // the last has come by a wire
+	if t.BitPerS == 0 || f.size > 0 && (k.radio != t || f.parts > 0 || !f.alone || rtt > k.quickest/2) || rtt < t.exchange()/2 { // the last has come by a wire
 		return
 	}
 	if k.radio != t {

@@ -120,6 +120,9 @@ func (l *Link) receiveSounding(now time.Duration, from Endpoint, index uint16, p
 	default:
 		return false
 	}
+	if !l.abandoned(now) {
+		s.trial.hopeAt = now
+	}
 	return true
 }
 

@@ -25,6 +25,8 @@ type trial struct {
 	sent map[uint32]sounding // by number
 	// The silence leads to no dial before this, since a new session would send whole tables over a spare that may be slow.
 	dialAt time.Duration
+	// The session's patience counts from the first sounding of a silence, and from each that shows that the friend still has it.
+	hopeAt time.Duration
 }
 
 type sounding struct {
@@ -43,10 +45,12 @@ type way struct {
 	echoAt, roundTrip time.Duration // of its latest echo
 }
 
-// tryOtherAddresses leaves radios alone while the link is in the circuit on a wire.
+func (l *Link) bad() bool { return !l.state.InCircuit() || l.meter.lossy() || l.meter.grade != fair }
+
+// tryOtherAddresses begins before a silent link is given up, since a spare may be far. It leaves radios alone until then.
 func (l *Link) tryOtherAddresses(now time.Duration) {
 	s := l.session
-	if s.misses == 0 || l.delay == 0 || l.state.InCircuit() && !l.meter.lossy() && l.meter.grade == fair {
+	if s.misses == 0 || l.delay == 0 || !l.bad() && (l.state != Doubtful || now-s.silentSince < leastSilence) {
 		return
 	}
 	t, all := &s.trial, slices.DeleteFunc(l.addresses(), func(a Endpoint) bool { return isRadio(a) && a != l.address && l.state.InCircuit() })
@@ -57,10 +61,10 @@ func (l *Link) tryOtherAddresses(now time.Duration) {
 		*t = newTrial(l.address, way{})
 	}
 	maps.DeleteFunc(t.ways, func(a Endpoint, _ way) bool { return !slices.Contains(all, a) })
-	first := t.dialAt <= s.silentSince
+	first := t.dialAt <= s.silentSince && l.bad()
 	for _, to := range all {
 		if first {
-			t.dialAt = max(t.dialAt, now+l.meter.timeout(), now+l.timing(to).frameTime())
+			t.hopeAt, t.dialAt = now, max(t.dialAt, now+l.meter.timeout(), now+l.timing(to).frameTime())
 		}
 		if w := t.ways[to]; now >= w.nextAt {
 			s.race.sent += 2
@@ -80,9 +84,12 @@ func (l *Link) hearTrialEcho(now time.Duration, number uint32) {
 	delete(t.sent, number)
 	w := t.ways[to]
 	w.score, w.echoAt, w.roundTrip = w.score+1, now, now-sentAt
-	if t.ways[to] = w; w.score > clearlyMore*t.ways[l.address].score+1 || to != l.address && l.wayIsCut(now) {
+	if t.ways[to] = w; l.bad() && w.score > clearlyMore*t.ways[l.address].score+1 || to != l.address && l.wayIsCut(now) {
+		if w.roundTrip > farLonger(l.meter.base()) {
+			l.meter.beginAnew(now, w.roundTrip)
+		}
 		l.move(now, to, max(sessionPatience, 2*l.meter.timeout()))
-		t.dialAt = l.session.race.leftUntil
+		t.dialAt, l.handshake = l.session.race.leftUntil, handshake{openedAt: l.handshake.openedAt}
 	}
 }
 

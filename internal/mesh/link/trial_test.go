@@ -82,3 +82,36 @@ func TestEveryCutMovesALinkToItsSpareAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkKeepsItsSessionAsItMovesToAFarSpare(t *testing.T) {
+	for _, delay := range []time.Duration{600 * ms, 1200 * ms, 2000 * ms} {
+		for seed := range uint64(8) {
+			p, loss := newPair(seed), 0.0
+			p.delay = 50 * ms
+			for i, e := range p.ends {
+				e.handler = secondWay{e, &delay, &loss}
+				e.At(0).Configure(0, e.At(0).configured, 0)
+				if i == 0 || seed%2 == 0 {
+					e.At(0).SetSpares(0, []Endpoint{place{uint16(2 - i), true}})
+				}
+			}
+			p.run(time.Minute + time.Duration(seed)*500*ms)
+			l := p.ends[0].At(0)
+			session := l.session
+			p.loss = 1
+			p.ends[0].send(1)
+			if p.run(3*time.Second + 5*delay); l.session != session || l.state != Up || l.Delay() < delay/2 {
+				t.Errorf("%s, seed %d: the link is at %s, in state %d, with a delay of %s", delay, seed, l.address, l.state, l.Delay())
+			}
+		}
+	}
+}
+
+func TestAPingThatMetAQueueDoesNotPassForASlowKeyUp(t *testing.T) {
+	l := Link{address: slowRadio{}}
+	l.noteKeying(&flight{}, 2500*ms)
+	l.noteKeying(&flight{size: 20, alone: true}, 600*ms)
+	if keyUp := l.keyingTime(nil); keyUp != 0 {
+		t.Errorf("it allows for %s", keyUp)
+	}
+}

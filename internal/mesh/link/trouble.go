@@ -67,6 +67,9 @@ func (l *Link) Trouble() string {
 	if l.twin.until != 0 {
 		return fmt.Sprintf("it seems to be cloned: another copy with the same key keeps dialling from %s; stop one of the two", l.twin.from)
 	}
+	if l.UsedUp() {
+		return "its airtime is used up, so mail takes another way or waits"
+	}
 	if l.distant {
 		return fmt.Sprintf("its round trip takes %s, so mail that crosses it is slow", l.meter.confirmed.Round(time.Second))
 	}

@@ -36,9 +36,11 @@ func (p *Packet) scoutFrom(id wire.ID) *Packet {
 		Payload: slices.Clone(p.Payload), Head: p.Head, MadeAt: p.MadeAt, deadEnds: []uint16{shortID(id)}, cameBy: p.cameBy}
 }
 
-// waitFor takes a packet that stays with a doubtful link. It sends at most one scout from each node.
+// waitFor takes a packet that stays with a doubtful link. It sends at most one scout from each node. But any body
+// that waits for airtime sends one each time, since no field will mend.
 func (r *Relay) waitFor(now time.Duration, doubtful int, p *Packet) {
-	if r.Links.At(doubtful).Need(now); p.scouted || !p.mayScout() {
+	l := r.Links.At(doubtful)
+	if l.Need(now); (p.scouted || !p.mayScout()) && !(p.Kind == Body && l.UsedUp()) {
 		return
 	}
 	scout := p.scoutFrom(r.id)
