@@ -44,6 +44,20 @@ func TestLargeLettersAreOnTime(t *testing.T) {
 	}
 }
 
+func TestPinnedSeedsAreOnTimeWithOtherDice(t *testing.T) {
+	knownissue.Expect(t, "Mail across a slow or flooded link can be over 30 s late")
+	for _, seed := range []uint64{203085, 8113} {
+		for d := range uint64(32) {
+			trial := networkTrial(seed)
+			trial.Seed += d << 40
+			if r := trial.Run(); fails(r) {
+				t.Error(r)
+				break
+			}
+		}
+	}
+}
+
 func TestSeedsThatAreKnownToFail(t *testing.T) {
 	for _, c := range []struct {
 		issue string
