@@ -37,8 +37,7 @@ func (d desk) Notes(keys []mail.NoteKey) (notes []mail.Note, err error) {
 func (d desk) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
 	return d.change(func(now time.Duration, done func(error)) {
 		if !d.Tray.Personal() {
-			d.people.notes.Changed()
-			d.node.ChangeNotes(now, drop, add, done)
+			d.node.ChangeNotes(now, drop, add, d.people.notes.Changing(done))
 		} else if err := d.present(now); err != nil {
 			done(err)
 		} else {

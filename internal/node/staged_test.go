@@ -103,3 +103,27 @@ func TestALargeLetterIsRefusedWhileAnotherNeedsTheLinkForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestShortMailPassesALargeNote(t *testing.T) {
+	for _, erase := range []bool{false, true} {
+		net, photo := slowHome(t, 1, false)
+		note, result := mail.Note{Key: 1 << 62, Data: photo.Body}, errors.New("no answer")
+		net.Do("home", func(n *node.Node, now time.Duration) {
+			n.ChangeNotes(now, nil, []mail.Note{note}, func(err error) { result = err })
+		})
+		if deliver(t, net, "hub", "home", 15*time.Second); erase {
+			net.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+		}
+		net.Run(90 * time.Second)
+		net.Kill("home")
+		net.Wipe("home")
+		net.Start("home")
+		net.Run(5 * time.Minute)
+		net.Do("home", func(n *node.Node, now time.Duration) {
+			notes, err := n.Notes(now, []mail.NoteKey{note.Key})
+			if kept := len(notes) == 1 && bytes.Equal(notes[0].Data, note.Data); err != nil || kept == erase || (result == nil) == erase {
+				t.Errorf("erased: %v; kept: %v; %v; its call got %v", erase, kept, err, result)
+			}
+		})
+	}
+}

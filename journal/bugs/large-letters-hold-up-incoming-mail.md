@@ -28,6 +28,6 @@
 | Three of 1,000, not set | 1.0, now 1.35 | 0.55, now 0.1 | 0.7, now 0.05 |
 
 - **Cost.** A staged copy takes 2 to 7% more bytes. A friend may hold 256 KiB more for each owner. The first large letter on a fast link with no rate can take a round trip more.
-- **Not covered.** Friends on earlier releases, an alert's body, a trim that carries a large body forward, and an incoming body that came by several slow links. At 4 kbit/s one short letter still took 39 s.
+- **Not covered.** Friends on earlier releases or that restart meanwhile, an alert's body, a trim that carries a large body forward, and an incoming body that came by several slow links. At 4 kbit/s one short letter still took 39 s.
 - **Wrong guesses.** It was thought that an entry would have to be shown before the log is safe up to it. Timing the stream from an acknowledgement made 10 kbit/s look like 109. The rereading of a friend's clock began a new session just as the next offer came, which was then logged whole.
 - **Tests.** `TestShortMailIsOnTimeAtANodeThatSendsALargeLetter`, `TestAShortOfferIsAnsweredWhileALargeLetterIsCopied`, `staged_test.go`, and the script `photo_holds_up_short_mail_on_a_slow_link`.

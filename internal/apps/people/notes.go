@@ -18,6 +18,7 @@ type Notes struct {
 	labels map[mail.NoteKey]label
 	keys   map[mail.Tray][]mail.NoteKey // nil if they may have changed
 	term   string
+	open   int // changes, which may take effect at any time
 }
 
 type label struct {
@@ -54,12 +55,18 @@ func IsPersonal(key mail.NoteKey) bool {
 	return key.Class() == mail.PersonalNotes || key.Class() == mail.LastingPersonalNotes
 }
 
-// Changed must follow any other change of the node's notes, since one note may push out another.
-func (s *Notes) Changed() { s.keys = nil }
+// Changing must wrap the done of any other change of the node's notes, since one note may push out another.
+func (s *Notes) Changing(done func(error)) func(error) {
+	s.open++
+	return func(err error) {
+		s.open, s.keys = s.open-1, nil
+		done(err)
+	}
+}
 
 func (s *Notes) refresh(n *node.Node, now time.Duration) error {
 	term, err := n.Term(now)
-	if err != nil || term == s.term && s.keys != nil {
+	if err != nil || term == s.term && s.keys != nil && s.open == 0 {
 		return err
 	}
 	stored, err := n.NoteKeys(now)
@@ -137,6 +144,8 @@ func (s *Notes) Change(n *node.Node, now time.Duration, tray mail.Tray, drop []m
 		s.labels[l.stored()] = l
 		labelled = append(labelled, l.on(note))
 	}
-	s.Changed()
-	n.ChangeNotes(now, s.Stored(tray, drop), labelled, func(err error) { done(cmp.Or(err, refusal)) })
+	n.ChangeNotes(now, s.Stored(tray, drop), labelled, s.Changing(func(err error) { done(cmp.Or(err, refusal)) }))
 }
+
+// Changed is Changing for a change that takes effect at once.
+func (s *Notes) Changed() { s.keys = nil }

@@ -154,7 +154,8 @@ func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKe
 		return
 	}
 	both := mail.AfterBoth(done)
-	p.box.log.Purge(now)                              // first, so that no crash keeps the removal without it
+	p.box.log.Purge(now) // first, so that no crash keeps the removal without it
+	p.box.annex.Interrupt()
 	p.box.ChangeNotes(now, drop, nil, func(error) {}) // any that a full disk leaves only take room
 	p.box.ChangeNotes(now, nil, tenancy{Person: mail.Person{Name: person.Name}, left: append(before.left, person.Tray)}.note(), both)
 	p.box.inbox.Free(now, p.box.inbox.Entries(person.Tray), both)

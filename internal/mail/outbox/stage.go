@@ -45,8 +45,10 @@ func (o *Outbox) stage(now time.Duration, h *heldOffer, tag letter.Tag) bool {
 		o.writeStagedTo(now, to)
 		return false
 	}
-	stage := o.log.Copier.Stage(now, h.offer.Body, letter.PieceSize)
-	if stage == nil && !o.stages(to) {
+	var stage *copies.Stage
+	if o.log.Copier.Forecast(now, len(h.offer.Body)).Staged {
+		stage = o.log.Copier.Stage(h.offer.Body, letter.PieceSize)
+	} else if !o.stages(to) {
 		return false
 	}
 	o.staged = append(o.staged, &stagedOffer{*h, tag, stage})

@@ -122,12 +122,8 @@ func (c *Copier) Forecast(now time.Duration, bytes int) Forecast {
 	return Forecast{wait, f.sure(now), staged}
 }
 
-// Stage begins with a body that will leave in pieces of that size. It returns nil for one that can be logged at once.
-// Any other result must be given to Logged or to Unstage.
-func (c *Copier) Stage(now time.Duration, body []byte, pieceSize int) *Stage {
-	if !c.Forecast(now, len(body)).Staged {
-		return nil
-	}
+// Stage begins with a body that will leave in pieces of that size. The result must be given to Logged or to Unstage.
+func (c *Copier) Stage(body []byte, pieceSize int) *Stage {
 	s := &Stage{body: body, pieceSize: pieceSize, salt: c.friends.random.Uint64()}
 	c.Staged(s)
 	return s
