@@ -28,3 +28,9 @@
 - **Causes.** A forward's pass left out its credentials, though those can choose the account that gets the mail. And a folder that `init` makes around an old key had no register, like a copy from before the upgrade.
 - **Fix.** The pass has the token and the user. Only an email server's password is left out. `init` begins the register, with what the folder has by then.
 - **Cost.** A forward whose token changes sends the bulletins in force again.
+
+## That fix forgot a token that was revoked before the first start
+
+- **Found by** a tester: `token_revoked_on_an_old_copy_comes_back`, which is its test.
+- **Cause.** On a copy from before the upgrade, `token revoke` only removed the file, so the folder had never had that pass.
+- **Fix.** The command first begins the register. If that fails, it still removes the token.

@@ -55,7 +55,7 @@ func Init(dir string, name identity.Name, listen, api string) (request identity.
 func create(dir string, name identity.Name, settings string) (identity.Seed, error) {
 	seed, err := readKey(filepath.Join(dir, KeyFile))
 	if err == nil {
-		if err = CheckOwner(dir, ownerFileOf(name, seed)); err == nil && !IsNew(dir) && !hasRegister(dir) && !running(dir) {
+		if err = CheckOwner(dir, ownerFileOf(name, seed)); err == nil && awaitsUpgrade(dir) {
 			err = errors.Join(spendAirtime(dir), beginRegister(dir))
 		}
 	} else if errors.Is(err, fs.ErrNotExist) {

@@ -127,15 +127,32 @@ func (b Backup) notePasses(dir string, files []string) error {
 	return Register(dir).edit(func(old []byte) ([]byte, error) { return []byte(access.WithRestored(string(old), passes, place)), nil })
 }
 
-// beginRegister is for a folder that is made again around its key. Only what it has by now can be from before the upgrade.
+// awaitsUpgrade reports whether only an earlier release has run in the folder, and has stopped. It needs the lock of an edit.
+func awaitsUpgrade(dir string) bool { return !hasRegister(dir) && !IsNew(dir) && !running(dir) }
+
+// beforeRevoking lets the next start see what such a folder has lost. A disk with no room for that must not keep a token alive.
+func beforeRevoking(dir, path string) {
+	if _, err := os.Lstat(path); err == nil && awaitsUpgrade(dir) {
+		beginRegister(dir)
+	}
+}
+
+// beginRegister is for such a folder. Only what it has by now can be from before the upgrade.
 func beginRegister(dir string) error {
 	files := ReadTokens(dir)
 	present := files.Places()
 	if token, err := readToken(dir); err == nil {
 		present[access.DigestOf(token).Pass()] = access.ByHand
 	}
+	if s, err := readSettings(dir); err == nil {
+		for _, f := range s.forwards {
+			present[f.Pass()] = access.ByHand
+		}
+	} else if _, absent := os.Lstat(filepath.Join(dir, SettingsFile)); !errors.Is(absent, fs.ErrNotExist) {
+		return err
+	}
 	var r access.Register
 	r.See(present, files.Unread)
-	r.BeginLate(true)
+	r.BeginLate(true, NewerPasses(dir, files.Tokens)...)
 	return Register(dir).edit(func([]byte) ([]byte, error) { return []byte(r.Text()), files.Failure })
 }

@@ -127,7 +127,7 @@ const newerSign = " # made after the upgrade"
 // digestLine needs the lock of an edit.
 func digestLine(dir, secret string) string {
 	line := fmt.Sprintf(`sha256 = "%x"`, access.DigestOf(secret))
-	if !hasRegister(dir) && !IsNew(dir) && !running(dir) {
+	if awaitsUpgrade(dir) {
 		line += newerSign
 	}
 	return line + "\n"
@@ -149,6 +149,7 @@ func RevokeToken(dir, label string) (err error) {
 		return err
 	}
 	return editing(dir, func() error {
+		beforeRevoking(dir, tokenPath(dir, label))
 		if err := os.Remove(tokenPath(dir, label)); errors.Is(err, fs.ErrNotExist) {
 			return missing(`there is no token called %s: see "voltmesh token list"`, label)
 		} else if err != nil {
