@@ -18,4 +18,4 @@ On a disk that is read-only or full, the files are tried once more before the su
 **Cost.** A new dead sector closes the node's mail for 15 s, even one in a friend's log, and a stop waits for that. A disk with both such a sector and failing writes serves no copies until `data/` is copied to another.
 
 **What it leaves.** A sector that fails for over 15 s, while others are read and written, looks like a dead one. Waiting for good would let one such sector stop the node, which the promises rule out.
-The file could be kept aside and merged once it can be read. That was not built: no erasure could reach such a file, and the log looks for late batches only at friends. `TestASegmentThatCanBeReadAgainMuchLaterIsKept` is expected to fail.
+[Such a file is now kept, and read again](a-long-read-error-lost-mail.md).

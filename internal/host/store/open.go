@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -72,6 +74,7 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 		s.heads.provisional.Store(true)
 		s.heads.header.stamp = v.standInStamp(s.heads.header.stamp)
 	}
+	s.unread = v.awaited
 	s.adopt = func() error { return v.adopt(s.heads) }
 	for _, l := range s.logs {
 		s.space.used += l.blocks(s.space.block)
@@ -88,7 +91,7 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 		if err == nil {
 			s.place.Store(place)
 			s.direct = takesSectors(s.files.headsPath())
-			s.space.discard(v.dead)
+			s.space.discard(s.unread.spare(v.dead))
 		}
 		return err
 	})
@@ -98,8 +101,20 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 		s.Close()
 		return nil, explain(err)
 	}
+	pause := firstLook
 	if err != nil {
 		s.withhold(v)
+	} else if err = s.recoverUnread(v.dead); errors.Is(err, errInDoubt) {
+		s.Close()
+		return nil, explain(errors.Join(errUnread, err))
+	}
+	if err != nil { // the next opening may fare no better
+		pause = time.Minute
+	}
+	if len(s.unread) > 0 {
+		var ctx context.Context
+		ctx, s.unwatch = context.WithCancel(context.Background())
+		s.watching.Go(func() { s.watchUnread(ctx, pause) })
 	}
 	s.stats.Err = explain(err)
 	s.space.refused(err)
@@ -111,7 +126,7 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 func newStore(f files, events Events) *Store {
 	return &Store{
 		files: f, inMemory: folder.InMemory(f.dir), events: events, logs: map[string]log{}, inFlight: map[string]*result{},
-		heads: &heads{files: f}, space: newSpace(f), turns: make(turns, friendsWriters),
+		heads: &heads{files: f}, space: newSpace(f), turns: make(turns, friendsWriters), unwatch: func() {},
 	}
 }
 
@@ -159,6 +174,9 @@ func (v *survey) secure(h *heads) error {
 		}
 	}
 	if err := f.noteBoot(); err != nil {
+		return err
+	}
+	if err := v.awaited.note(f); err != nil && !full(err) { // only a trim could free an inode
 		return err
 	}
 	file, err := f.open(f.headsPath(), os.O_CREATE)

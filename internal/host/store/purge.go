@@ -34,6 +34,11 @@ func (s *Store) purge(l log, replace map[uint64][]byte) (log, error) {
 			touched[l.segmentOf(index).name] = true
 		}
 	}
+	for _, kept := range s.unread.of(l.name) {
+		if !slices.ContainsFunc(l.allSegments(), func(seg segment) bool { return seg.name == kept.name }) {
+			s.blankRead(kept)
+		}
+	}
 	for _, seg := range l.allSegments() {
 		if !touched[seg.name] && seg.first >= l.first {
 			continue
@@ -93,14 +98,15 @@ func (s *Store) purged(seg segment, first uint64, replace map[uint64][]byte) []b
 		return nil
 	}
 	defer file.Close()
+	dropped := func(index uint64) bool { return index < first && !s.unread.has(seg.name, index) }
 	image, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-	if err != nil || !seg.replaceIn(image, first, replace) {
+	if err != nil || !seg.replaceIn(image, dropped, replace) {
 		return nil
 	}
 	return image
 }
 
-func (s segment) replaceIn(image []byte, first uint64, replace map[uint64][]byte) (changed bool) {
+func (s segment) replaceIn(image []byte, dropped func(index uint64) bool, replace map[uint64][]byte) (changed bool) {
 	for chunks := range chunksOfRecords(image) {
 		var data []byte
 		for _, chunk := range chunks {
@@ -109,7 +115,7 @@ func (s segment) replaceIn(image []byte, first uint64, replace map[uint64][]byte
 		rest := bytes.NewBuffer(data)
 		l, ok := (&scanner{body: rest, tag: s.tag()}).label()
 		record, next := rest.Bytes(), replace[l.index]
-		if l.index < first {
+		if dropped(l.index) {
 			next = make([]byte, len(record))
 		}
 		if !ok || len(next) != len(record) || bytes.Equal(next, record) {

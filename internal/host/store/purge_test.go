@@ -129,7 +129,7 @@ func FuzzAPurgeOfADamagedSegmentKeepsItsSoundRecords(f *testing.F) {
 			return indexes, texts
 		}
 		before, _ := read()
-		seg.replaceIn(image, 99, nil)
+		seg.replaceIn(image, func(index uint64) bool { return index < 99 }, nil)
 		if after, texts := read(); !slices.Equal(before, after) || texts != 0 {
 			t.Errorf("it had %v, and has %v with %d bytes", before, after, texts)
 		}

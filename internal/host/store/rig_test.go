@@ -60,7 +60,7 @@ func (r *rig) reopen() *rig {
 	_, err := os.Stat(filepath.Join(r.node, folder.NeverRunFile))
 	r.signless = err != nil
 	resume := r.broke.Swap(nil) == nil
-	s, err := open(r.node, r.owner, Events{func(log string) { finished <- log }, func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading, r.growing})
+	s, err := open(r.node, r.owner, Events{Finished: func(log string) { finished <- log }, Broken: func(err error) { r.broke.Store(&err) }}, resume, hooks{r.before, r.reading, r.growing})
 	must(r.t, err)
 	r.t.Cleanup(func() { s.Close() })
 	s.space.tidying.Wait()

@@ -21,6 +21,9 @@ type Events struct {
 	// damage has shown, or a write is in doubt. No write succeeds from then on, and those in flight may or may not
 	// be in the files.
 	Broken func(error)
+	// Late is called by an opening for each record that can be read again after it was taken for lost. It returns what is to
+	// be appended to that log, or nil. Without it the record is appended as it is.
+	Late func(log string, record []byte) []byte
 }
 
 // Stats count the writes since the store was opened.
@@ -39,6 +42,10 @@ type Store struct {
 	stats    Stats
 
 	withheld map[string][][]byte // by log; see withhold
+
+	unread   unreadRecords // does not change once the store is open
+	unwatch  func()
+	watching sync.WaitGroup
 
 	logs     map[string]log
 	inFlight map[string]*result
@@ -158,6 +165,9 @@ func (s *Store) Settle(name string) error {
 	if r.err == nil {
 		s.stats.Commits++
 		s.cursor.close()
+		if r.dead = s.unread.spare(r.dead); r.log.empty() {
+			r.dead = append(r.dead, s.unread.of(name)...)
+		}
 		s.space.settle(r.grown, r.dead)
 		s.logs[name] = r.log
 		if name == disk.Own {
@@ -179,6 +189,8 @@ func (s *Store) Settle(name string) error {
 
 // Close waits for the writes in flight.
 func (s *Store) Close() error {
+	s.unwatch()
+	s.watching.Wait()
 	s.writer.dismiss()
 	s.writing.Wait()
 	s.space.tidying.Wait()

@@ -40,8 +40,9 @@ type survey struct {
 	damage    string // the first that was found, unless that was only to a friend's log
 	ownDamage bool   // the own log may lack something
 
-	unread   []string // the paths that gave an I/O error; see unread.go
-	readSome bool     // of the heads or the records
+	unread   []string      // the paths that gave an I/O error; see unread.go
+	readSome bool          // of the heads or the records
+	awaited  unreadRecords // see reread.go
 
 	scanner scanner
 }
@@ -120,7 +121,7 @@ func (v *survey) run() error {
 
 // list gives each log the segments of its latest generation, in order.
 func (v *survey) list() error {
-	v.logs = map[string]log{}
+	v.logs, v.awaited = map[string]log{}, unreadRecords{}
 	for _, h := range v.heads {
 		if h.name != "" {
 			v.logs[h.name] = emptyLog(h.name, h.generation)
@@ -133,6 +134,7 @@ func (v *survey) list() error {
 	for _, entry := range entries {
 		name, generation, first, ok := parseSegmentName(entry.Name())
 		if !ok {
+			v.awaited.addFile(entry.Name())
 			continue
 		}
 		v.segments++
@@ -234,6 +236,7 @@ func (v *survey) check(l log, h head) (log, error) {
 	}
 	l, dead := l.dropBelow(l.first)
 	v.dead = append(v.dead, dead...)
+	v.awaited.addLog(l)
 	return l, nil
 }
 

@@ -1,13 +1,17 @@
 package store
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func init() { sectorPatience = 16 * time.Millisecond }
@@ -71,20 +75,88 @@ func TestAReadErrorInAFriendsLogIsLeftToTheNextOpening(t *testing.T) {
 	}
 }
 
-func TestASegmentThatCanBeReadAgainMuchLaterIsKept(t *testing.T) {
-	knownissue.Expect(t, "A long read error in one place can lose mail that has no copy")
-	r, _ := healthy(t)
-	bad := r.segments(disk.Own)[0]
-	r.reading = func(path string, _ int64, n int) (int, error) {
-		if path == bad {
+// withBadBlocks opens a store that cannot read the first two blocks of a log, drops that segment, and returns the records that it lacked.
+func withBadBlocks(t *testing.T, log string) (r *rig, bad string, blocks *atomic.Int64, lacked [][]byte) {
+	r, want := healthy(t)
+	bad, blocks = r.segments(log)[0], new(atomic.Int64)
+	blocks.Store(2)
+	r.reading = func(path string, offset int64, n int) (int, error) {
+		if path == bad && n > 0 && offset < blocks.Load()*blockSize {
 			return 0, syscall.EIO
 		}
 		return n, nil
 	}
-	_, next := r.reopen().Span(disk.Own)
-	must(t, r.do(disk.Own, disk.Write{Append: numbered(1, 1), DropBelow: next})) // as after the catch-up
-	r.reading = nil
-	if r.reopen(); !exists(bad) {
-		t.Error("the segment is gone")
+	for i, record := range contentOf(r.reopen(), log).records {
+		if record == nil {
+			lacked = append(lacked, want[log].records[i])
+		}
+	}
+	must(t, r.do(log, disk.Write{Append: numbered(1, 1), DropBelow: 1 << 30})) // as after the catch-up
+	return r, bad, blocks, lacked
+}
+
+func TestRecordsThatCanBeReadAgainMuchLaterAreAppendedOnce(t *testing.T) {
+	t.Parallel()
+	for _, log := range logNames[:2] {
+		r, bad, blocks, lacked := withBadBlocks(t, log)
+		must(t, r.do(log, disk.Write{Replace: map[uint64][]byte{}}))
+		if image, _ := os.ReadFile(bad); len(lacked) == 0 || bytes.Contains(image, numbered(54, 3000)[53]) {
+			t.Error("an erasure has left a dropped record that it could read")
+		}
+		var counts []int
+		for _, n := range []int64{2, 1, 1, 0, 0} {
+			blocks.Store(n)
+			counts = append(counts, len(contentOf(r.reopen(), log).records))
+		}
+		late := contentOf(r, log).records[1:]
+		slices.SortFunc(late, bytes.Compare)
+		notes, _ := filepath.Glob(r.files.path("unread*"))
+		if !slices.EqualFunc(late, lacked, bytes.Equal) || len(slices.Compact(counts)) != 3 || exists(bad) || notes != nil {
+			t.Errorf("%s has %v records of %d, and the notes %v", log, counts, len(lacked), notes)
+		}
+	}
+}
+
+func TestAStoreBreaksOnceItCanReadMore(t *testing.T) {
+	t.Parallel()
+	r, _, blocks, _ := withBadBlocks(t, disk.Own)
+	blocks.Store(1)
+	if r.watching.Wait(); r.broke.Load() == nil {
+		t.Error("it is still open")
+	}
+}
+
+func TestAnErasedLogLeavesNoUnreadSegment(t *testing.T) {
+	t.Parallel()
+	r, bad, blocks, _ := withBadBlocks(t, "clinic")
+	must(t, r.do("clinic", disk.Write{Erase: true}))
+	if blocks.Store(0); exists(bad) || slices.Contains(r.reopen().Logs(), "clinic") || len(r.unread) > 0 {
+		t.Error("some of it is left")
+	}
+}
+
+func TestAFailedStepLosesNoRecordThatCanBeReadAgain(t *testing.T) {
+	t.Parallel()
+	r, _, blocks, lacked := withBadBlocks(t, disk.Own)
+	r.Close()
+	blocks.Store(0)
+	for allowed, done := int64(0), false; !done; allowed++ {
+		var steps atomic.Int64
+		s, err := open(r.node, r.owner, Events{Broken: func(error) {}}, true, hooks{before: func(string, string) error {
+			if steps.Add(1) > allowed {
+				return syscall.EIO
+			}
+			return nil
+		}})
+		if err == nil {
+			s.Close()
+		} else if !Passing(err) {
+			t.Fatal(err)
+		}
+		done = steps.Load() <= allowed
+	}
+	got := contentOf(r.reopen(), disk.Own).records
+	if !slices.EqualFunc(got[max(0, len(got)-len(lacked)):], lacked, bytes.Equal) {
+		t.Errorf("%d records of %d", len(got)-1, len(lacked))
 	}
 }

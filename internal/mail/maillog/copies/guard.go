@@ -102,6 +102,8 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 		g.host.Say("still catching up from all friends, because " + g.state.Cause)
 	case g.disk.Unmended(found):
 		g.closeAtBoot(now, "the store was damaged")
+	case g.disk.Regained(found):
+		g.closeAtBoot(now, "a damaged part of the store can be read again")
 	}
 }
 

@@ -13,6 +13,7 @@ const (
 	oldStateOnDisk = 's' // only read
 	writtenOnDisk  = 'w' // a batch that was written on this disk
 	fetchedOnDisk  = 'f' // a batch that came back from a friend
+	lateOnDisk     = 'r' // a batch that could be read again after it was taken for lost
 )
 
 func encodeOnDisk(kind byte, run mark.Run, body []byte) []byte {
@@ -22,7 +23,7 @@ func encodeOnDisk(kind byte, run mark.Run, body []byte) []byte {
 // ParseOnDisk decodes the record of a batch.
 func ParseOnDisk(record []byte) (run mark.Run, body []byte, err error) {
 	r := wire.NewReader(record)
-	if kind := r.Byte(); kind != writtenOnDisk && kind != fetchedOnDisk {
+	if kind := r.Byte(); kind != writtenOnDisk && kind != fetchedOnDisk && kind != lateOnDisk {
 		r.Fail()
 	}
 	return mark.ReadRun(r, mark.Mark{}), r.Rest(), r.Err()

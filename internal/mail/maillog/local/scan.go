@@ -56,6 +56,10 @@ func (d *Disk) ScanStep() *Scan {
 			}
 		} else if run, body, err := ParseOnDisk(record); err == nil {
 			found.Add(&batch.Batch{Run: run, Index: index}, body, record[0] == fetchedOnDisk)
+			if record[0] == lateOnDisk {
+				found.Reread.Add(run)
+				found.rereadAt = index
+			}
 		} else if record == nil {
 			found.lostAt = index
 		}

@@ -89,7 +89,7 @@ func (e *Evidence) Choose(newTerm func(above mark.Term) mark.Term, givenUp []ide
 		e.Doubts("a later catch-up is lost")
 	}
 	// What an earlier catch-up has fetched may be from a friend that it then gave up.
-	stands := func(f *Finding) bool { return !f.Fetched || e.holds(f) }
+	stands := func(f *Finding) bool { return !f.Fetched || e.holds(f) || e.Found.Reread.Has(f.Mark) }
 	c := e.follow(newest, above, newTerm, givenUp, stands)
 	if e.Doubt != "" && slices.ContainsFunc(e.Found.List, termless) {
 		e.unmeasured = true

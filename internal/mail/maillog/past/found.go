@@ -50,6 +50,7 @@ type Findings struct {
 	Parcels []*batch.Batch
 	Marks   mark.Set
 	Boots   Lineage
+	Reread  mark.Set // the disk could not read these for a time
 
 	outlines map[mark.Mark]*Finding
 }
