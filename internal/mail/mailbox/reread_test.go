@@ -6,16 +6,15 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog/local"
-	"harborline.example/voltmesh/internal/mesh/post"
 )
 
 func TestMailThatCanBeReadAgainIsKept(t *testing.T) {
 	r := newRig(t)
 	r.cut = true
-	item := letter.Item{Ask: letter.Take, Number: number(1), Size: 5, Piece: []byte("first")}
-	r.own.give(post.Datagram{From: "far", Payload: encodeRequest(letter.Request{Items: []letter.Item{item}})})
+	r.own.box.Send(r.now, mail.Offer{To: "far", Body: []byte("first"), Deadline: time.Hour}, func(mail.Accepted, error) {})
+	r.own.advance()
 	r.run(time.Second)
 	var late [][]byte
 	r.own.Damage(func(log string, i uint64) bool {
@@ -29,8 +28,8 @@ func TestMailThatCanBeReadAgainIsKept(t *testing.T) {
 	for i, origin := range []disk.Origin{{Suspect: "damaged"}, {}, {}} {
 		r.own.boot(r.own.Memory, origin)
 		r.run(time.Minute)
-		if list, _, err := r.own.box.Inbox(r.now, "", 10); err != nil || len(list) != min(i, 1) {
-			t.Fatalf("start %d has %d letters: %v", i, len(list), err)
+		if s := r.own.box.Status(r.now); !s.CaughtUp || s.Pending != min(i, 1) {
+			t.Fatalf("start %d has %+v", i, s)
 		}
 		term, _ := r.own.box.Term(r.now)
 		terms = append(terms, term)
