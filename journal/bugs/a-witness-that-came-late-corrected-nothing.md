@@ -35,3 +35,6 @@ These have no such proof:
 - What a courier holds for others, and the time since a name passed on, are not retimed. The limit "Unmeasured time" covers both.
 
 **KJ22** is stale: its fix is [in](friends-corrected-no-ages.md), and `TestFriendsThatStayOnKeepAnAgeRightThoughTheClockIsSet` passes.
+
+**On real processes,** a storm of six nodes with 21 restarts under wrong clocks (seed 1515) had ages 2 to 4 s too low, in 491 reads before this fix and 433 after.
+[Counting from when the question left](a-late-answer-timed-a-restart-vaguely.md) made that 282 in one run. It was left out, as seed 90 of the survey is then late.
