@@ -169,7 +169,8 @@ func (v *survey) secure(h *heads) error {
 		}
 	}
 	for _, end := range v.ends {
-		if err := v.secureEnd(end); err != nil {
+		// A file that is dead for writes too is not continued. The writes below show whether the disk works.
+		if err := v.secureEnd(end); err != nil && !(end.unreadable && !end.unproven && lost(err)) {
 			return err
 		}
 	}

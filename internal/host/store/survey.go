@@ -207,6 +207,7 @@ func (v *survey) check(l log, h head) (log, error) {
 			synced = reached + 1 // the head may lag, and nobody can tell what lay there
 		}
 	}
+	pastHead := l.next > h.next
 	if l.next < synced {
 		l.holes, l.next = append(l.holes, hole{l.next, synced}), synced
 	}
@@ -232,7 +233,7 @@ func (v *survey) check(l log, h head) (log, error) {
 			seg.size, seg.starts = sound.size, slices.DeleteFunc(seg.starts, func(b beginning) bool { return b.index >= l.next })
 			l.segments, l.tail = l.segments[:last], seg
 		}
-		v.ends = append(v.ends, end{seg, l.name, synced, l.next > h.next || torn >= 0})
+		v.ends = append(v.ends, end{seg, l.name, synced, pastHead || torn >= 0})
 	}
 	l, dead := l.dropBelow(l.first)
 	v.dead = append(v.dead, dead...)

@@ -160,3 +160,25 @@ func TestAFailedStepLosesNoRecordThatCanBeReadAgain(t *testing.T) {
 		t.Errorf("%d records of %d", len(got)-1, len(lacked))
 	}
 }
+
+func TestOneDeadFileClosesNoStore(t *testing.T) {
+	t.Parallel()
+	for log, origin := range map[string]cause{"clinic": trusted, disk.Own: damaged} {
+		r, _ := healthy(t)
+		dead := slices.Max(r.segments(log))
+		r.before = func(step, path string) error {
+			if path == dead && step != "open" {
+				return syscall.EIO
+			}
+			return nil
+		}
+		r.reading = func(path string, _ int64, n int) (int, error) {
+			if path == dead && n > 0 {
+				return 0, syscall.EIO
+			}
+			return n, nil
+		}
+		r.reopen().expect(origin)
+		r.add(log, numbered(1, 1)...)
+	}
+}
