@@ -10,3 +10,4 @@
 - **Left unconfirmed:** an alert's letter, one that a courier may have, one with a receipt or a refusal, one from before a blind catch-up or a fork, and one that an earlier release gave up. So is one that may have left, if its destination has forgotten the verdict or has since lost its history. To judge those, a row would need most of what the letter had in memory: its couriers and their recall, its tickets, its alert's tally. To keep the verdict, shelved letters would have to hold back `oldest`, which moves the lack of room to the destination.
 - **A third step:** shelved letters now do hold back `oldest`, unless the destination is crowded, since it can [pack its verdicts](ka27-verdicts-were-kept-whole.md). One with a refusal is asked about too. Tests: `TestANameKeepsItsVerdictsForShelvedLetters`, `TestAShelvedLetterThatWasStoppedSettles`. The other kinds stay open, and `TestAShelvedLetterThatACourierHadSettles` shows one.
 - **Found again by** a tester (a model), with `shelved_letter_that_never_left_stays_unconfirmed`: a restart and one later letter were enough. The third step cures that.
+- **A letter with a refusal** still stayed unconfirmed: a tester's `shelved_letter_with_a_refusal_stays_unconfirmed`. Its destination had already been told to forget the verdict, and the shelf drops the ticket that stands for it. Such letters are now shelved after all others: `TestALetterWithARefusalIsShelvedLast`. If they alone crowd the outbox, some can still stay unconfirmed. Holding back `oldest` for every refusal cured the script too, but then one dark friend of a destination pins all later verdicts, which `TestAStoppedLetterIsNeitherNamedNorWaitedFor` forbids.

@@ -179,3 +179,17 @@ func TestAShelvedLetterThatACourierHadSettles(t *testing.T) {
 	s.Wait(time.Second)
 	s.outcomes("1 unconfirmed, 1 expired")
 }
+
+func TestALetterWithARefusalIsShelvedLast(t *testing.T) {
+	s := newScript(t)
+	s.offer(2, 1, time.Second)
+	s.Wait(2 * time.Second)
+	s.say(letter.Stopped, 1)
+	s.Wait(time.Second)
+	for range 2 {
+		if s.o.overdue.Pop().stopped || !s.o.overdue.Pop().stopped {
+			t.Error("it is the first")
+		}
+		s.restart()
+	}
+}
