@@ -27,6 +27,10 @@ const ByHand = "by-hand"
 // These are the places of those that a restore has written, which gives none again. An early backup is older than the register.
 const Restored, RestoredEarly = "restored", "restored-early"
 
+// OfPerson begins the place of a person's token. Such a place numbers its passes by their turns, and only the latest is in force.
+// So a renewal shuts out one that this folder has never had, as after a restore.
+const OfPerson = "person-"
+
 const nowhere, unseen = "-", "?"
 
 // unlisted stands for the passes that left the folder before it had a register. Once it is revoked, the log lists those in force too.
@@ -144,6 +148,8 @@ func (r *Register) change(f func()) {
 			place = e.place
 		case e.turns == 0 && r.logListsAll && e.place == RestoredEarly:
 			e.turns = 1
+		case strings.HasPrefix(place, OfPerson):
+			e.turns = r.turnsAt(place, e)
 		case e.turns == 0 && listsAll:
 			e.turns = 2
 		}
@@ -154,6 +160,21 @@ func (r *Register) change(f func()) {
 			r.entries[pass] = entry{e.turns | 1, nowhere}
 		}
 	}
+}
+
+// turnsAt is for a person's pass. The highest turns at her place are kept as those of a pass that no folder has.
+func (r *Register) turnsAt(place string, e entry) uint32 {
+	counter := DigestOf("place " + place).Pass()
+	switch highest := r.entries[counter].turns; {
+	case !r.loaded || !r.learnt || e.revoked():
+		return e.turns
+	case e.turns == 0:
+		e.turns = highest + 2
+	case e.turns < highest:
+		return e.turns | 1
+	}
+	r.entries[counter] = entry{e.turns, unseen}
+	return e.turns
 }
 
 // Revoked reports whether a pass is void, though the folder may have it.

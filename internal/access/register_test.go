@@ -117,3 +117,20 @@ func FuzzRegister(f *testing.F) {
 		}
 	})
 }
+
+func TestARenewalShutsOutALinkThatItsFolderNeverHad(t *testing.T) {
+	var logged []mail.Note
+	run := func(text string, pass Pass) *Register {
+		r := new(Register)
+		r.See(map[Pass]string{pass: OfPerson + "ana", 9: OfPerson + "bo"}, func(string) bool { return false })
+		r.Load(text)
+		r.Learn(logged)
+		logged = append(logged, r.Missing(logged)...)
+		return r
+	}
+	former := run("", 1).Text()
+	renewed := run("", 2).Text()
+	if r := run(former, 1); !r.Revoked(1) || r.Revoked(9) || run(renewed, 2).Revoked(2) {
+		t.Error(r.Text())
+	}
+}

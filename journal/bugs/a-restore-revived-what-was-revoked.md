@@ -34,3 +34,11 @@
 - **Found by** a tester: `token_revoked_on_an_old_copy_comes_back`, which is its test.
 - **Cause.** On a copy from before the upgrade, `token revoke` only removed the file, so the folder had never had that pass.
 - **Fix.** The command first begins the register. If that fails, it still removes the token.
+
+## A renewal after a restore revoked nothing
+
+- **Found by** a tester: `renewed_link_comes_back_after_a_restore`.
+- **Cause.** A backup has no links, so the restored folder had never had the one that `person renew` replaced.
+- **Fix.** The register numbers each person's links, and only the highest is in force.
+- **Test.** `TestARenewalShutsOutALinkThatItsFolderNeverHad`.
+- **Cost.** Two small notes for each person.
