@@ -1,7 +1,7 @@
 """T3; docs/mail.md, Limits: shelved messages "settle once their name is back". known-issues.md excuses only alerts, couriers, lost history and lack of room at the destination.
 
 A small router writes to a clinic that is off, and the letters fail. The clinic returns, but one of its friends is still off, so they stay `unconfirmed`. Two later letters
-are delivered. Failed mail to other names then has the first ones shelved. The clinic's friend returns. No node loses anything, and the clinic has room.
+are delivered. Failed mail to other names then crowds its outbox. The clinic's friend returns. No node loses anything, and the clinic has room.
 
 Right: they become `expired` within 30 s. FAULT_CONTROL=1 leaves out the two later letters.
 """
@@ -33,7 +33,7 @@ for _ in range(0 if CONTROL else 2):
 for at in range(0, 1000, 100):
     office.call("/v1/batch?deadline=1s", json.dumps({"messages": [{"to": f"home-{i}", "body": "aGk="} for i in range(at, at + 100)]}).encode())
     within(20, lambda: mail(office)["pending"] == 0, "the deadlines pass")
-need(office.call("/v1/outbox")[1]["messages"][0]["id"] not in ids, "the letters are shelved")
+need("home-0" not in [m["to"] for m in office.call("/v1/outbox")[1]["messages"]], "letters that failed after those are shelved")
 up(home)
 left = lambda: sum(office.state(id) != "failed expired" for id in ids)
 until(60, lambda: not left())
