@@ -303,7 +303,7 @@ func (s *space) regain() {
 	probe := s.probeDue()
 	s.mu.Unlock()
 	if probe {
-		s.give(s.block)
+		s.probe()
 	}
 	if s.hoarding.Load() {
 		return
@@ -326,6 +326,17 @@ func (s *space) regain() {
 		s.lend(-lack)
 	} else if more := min(lack, s.available()); more > 0 {
 		s.capped.Store(full(s.files.grow(path, held, held+more))) // Btrfs, too, shows room that it does not give
+	}
+}
+
+// probe tries whether freed blocks come back by now. They first refill root's share of the disk, which is usually a 20th.
+// So a large hoard tries with more than that, or it could keep the whole disk for good.
+func (s *space) probe() {
+	s.give(s.block)
+	if s.held() < s.reserve+s.size/4 {
+		return
+	}
+	for keep := s.held() - s.size/8; s.hoarding.Load() && s.held() > keep && s.give(roundUp(s.segment, s.block)) > 0; {
 	}
 }
 

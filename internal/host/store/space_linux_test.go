@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -277,6 +278,29 @@ func TestRoomComesBackWhenNoFreedBlockDoes(t *testing.T) {
 	must(t, errors.Join(filler.Close(), os.Remove(filler.Name())))
 	if room := r.freshRoom(); room.Free < room.Reserve || r.space.held() != room.Reserve {
 		t.Error(room, r.space.held())
+	}
+}
+
+func TestALargeHoardIsGivenBackOnceRootHasItsShare(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r := start(t, withSign(t, mount(t, t.TempDir(), "16m")))
+	r.add(disk.Own, numbered(200, 50_000)...)
+	filler, err := os.OpenFile(fill(t, r.node), os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	defer filler.Close()
+	var taken atomic.Int64
+	r.before = func(string, string) error {
+		for n := 1; n > 0 && taken.Load() < 16<<20/20; taken.Add(int64(n)) {
+			n, _ = filler.Write(make([]byte, 4096))
+		}
+		return nil
+	}
+	must(t, r.reopen().do(disk.Own, disk.Write{Append: numbered(1, 100_000), DropBelow: 1 << 30}))
+	r.space.probeAt = time.Time{}
+	if r.freshRoom(); r.space.held() != r.space.reserve {
+		t.Errorf("it holds %d bytes, and %d are free", r.space.held(), r.space.available())
 	}
 }
 
