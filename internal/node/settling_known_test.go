@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
 )
 
 const settlingIssue = "Routing can settle slowly or roughly"
@@ -33,19 +34,40 @@ func TestALongLineElectsNoLandmarkThatMustRetire(t *testing.T) {
 	}
 }
 
+// backlogLimit allows 10 s for the bytes on the detour.
+const backlogLimit = 40 * time.Second
+
 func TestABacklogLeavesAFastLinkThatBeginsToLoseMostPackets(t *testing.T) {
 	knownissue.Expect(t, "A link that loses most packets can make mail late")
-	const letters, detourNeeds = 16, 10 * time.Second
-	for seed := range uint64(4) {
-		net := settled(t, seed, cable("a", "b", 100*ms, 10_000), cable("a", "c", 200*ms, 1000), cable("c", "b", 200*ms, 1000),
-			cable("from", "a", ms, 10_000), cable("b", "to", ms, 10_000))
-		for range letters {
-			net.Send("from", offer("to", 64<<10))
-		}
-		net.Run(time.Second)
-		net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
-		if net.Run(30*time.Second + detourNeeds); len(net.Inbox("to")) != letters {
-			t.Errorf("seed %d: %d of %d letters have come", seed, len(net.Inbox("to")), letters)
+	for seed := range uint64(60) {
+		if !backlogIsOnTime(t, seed) {
+			t.Fatalf("seed %d is late", seed)
 		}
 	}
+}
+
+func TestABacklogUsuallyLeavesSuchALinkInTime(t *testing.T) {
+	long.Test(t)
+	late := 0
+	for seed := range uint64(12) {
+		if !backlogIsOnTime(t, seed) {
+			late++
+		}
+	}
+	if late > 5 {
+		t.Errorf("%d of 12 are late", late)
+	}
+}
+
+func backlogIsOnTime(t *testing.T, seed uint64) bool {
+	const letters = 16
+	net := settled(t, seed, cable("a", "b", 100*ms, 10_000), cable("a", "c", 200*ms, 1000), cable("c", "b", 200*ms, 1000),
+		cable("from", "a", ms, 10_000), cable("b", "to", ms, 10_000))
+	for range letters {
+		net.Send("from", offer("to", 64<<10))
+	}
+	net.Run(time.Second)
+	net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
+	net.Run(backlogLimit)
+	return len(net.Inbox("to")) == letters
 }

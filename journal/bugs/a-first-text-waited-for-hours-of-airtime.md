@@ -27,3 +27,16 @@
 That renewed an allowance (F118), since the file `airtime` goes by the time of day. It now also has the time at which the system began, and its entries move with that. The test is `TestSettingTheClockBetweenTwoRunsChangesNoAirtime`.
 
 Across a reboot, a clock that was set forward looks like time spent off, and a node with a lost folder looks like a new one. Each still renews one allowance. Waiting 20 minutes at each such start would be right in both, and was judged the greater harm.
+
+## A second attempt
+
+A trace of the start that takes 4 hours at 1,200 bit/s: each end gets 84 bytes back in 75 s, and its heartbeat takes 39 of them. So one full frame leaves every four to seven minutes. Each answer is then older than every timer above the link, and the directory, the copies and the outbox all ask again.
+The manual's 6 s for a text (LK10) assume airtime in hand. A start needs 16 s of it, and LK8 allows 9 at once, so at least 16 minutes are arithmetic. The rest is waste.
+
+| Tried and dropped, on 12 starts at each rate | Slowest at 1,200 bit/s, minutes | At 1,000 |
+|---|---|---|
+| As it is | 695 | 141 |
+| Drop the directory's upkeep while airtime is scarce | 247 | 4 had none in 20 hours |
+| Four times as long between repeated questions | 2 had none | 4 had none |
+
+Of 21 starts at each rate with other seeds and waits, the slowest at 1,200 bit/s took 10 hours, and one at 1,000 had no text in 20. Rarer heartbeats would need keys that live for over 2 minutes.

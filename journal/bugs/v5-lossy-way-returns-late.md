@@ -20,3 +20,11 @@ At 843aa44 they took 12 to 34 s, and 1 of 5 missed it. After a cut of only 3 s, 
 `TestALongLossyWayCarriesMailSoonAfterALongCut` is still expected to fail. It was not run again on real processes.
 
 wires-that-change.md has two more causes. With those fixed, 8 of 360 seeds are late, by up to 5 s.
+
+## A question that outruns its name's field (KA55)
+
+In both late seeds of 300, the first question got no further than two hops short of its destination. The sender then waited for its old timeout of 10 s, twice.
+That the field was missing there is a guess from the packets' ways.
+
+**Tried and not kept.** Until a name answers after a cut, `Path.Due` repeats a question after at most 4 s, unless the way is thin. Of 500 fresh seeds, 7 were late without that, by up to 5.6 s, and 1 with it, by 0.4 s.
+But survey seed 830004 then ends loud (KA60), which fails `TestAgesAreRightOnSharedMedia`. An unrelated change of timing did the same to that seed, so it may be chance. It was not traced.

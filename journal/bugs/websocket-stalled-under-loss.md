@@ -7,3 +7,14 @@
 - **Measured** on real processes: none of 80 was late in two runs at 40% (worst 18 and 20 s), or in one at 48% (worst 28 s).
 - **Test:** `TestBothEndsKeepTheirResendsFromBackingOff`.
 - **Not covered:** the bound needs Linux 6.15. Older kernels get only `TCP_THIN_LINEAR_TIMEOUTS`. Other systems, and a proxy's own connections, back off as before.
+
+## Behind a proxy (open)
+
+`FAULT_CASE=proxy` shows that, and is expected to fail. Texts over 30 s, of 80, on real processes:
+
+| | 40% loss | 48%, two runs |
+|---|---|---|
+| As it is | 4 | 19 and 22 |
+| A new connection after 6 s of silence, with a try every 2 s | 0 | 22 and 35 |
+
+That was dropped: it gains nothing at 48%, and a slow link's heartbeats are up to 12 s apart. Several connections side by side were not tried.

@@ -2,6 +2,9 @@ package faults
 
 // open has the scripts that show each entry of docs/known-issues.md. A case of a script follows a colon.
 var open = map[string][]string{
+	"WebSocket can make mail late if over a third of its packets are lost": {
+		"websocket_stalls_under_loss:proxy",
+	},
 	"A copy from before the upgrade voids what is edited by hand before its first start": {
 		"old_folder_voids_what_its_owner_has_just_made",
 	},
