@@ -74,8 +74,11 @@ func (s *Set) tellClash(now time.Duration, from Endpoint, id wire.ID, dial []byt
 		if _, _, isNew := c.callers.hear(dial, s.random); isNew && now >= c.tellAt {
 			c.tellAt = now + clashRest
 			for _, n := range s.self.Notices.Of(c.notice.Name) {
-				if n != c.notice {
-					s.handler.Transmit(from, noticePacket(n, from))
+				if n == c.notice {
+					continue
+				}
+				for _, packet := range noticePackets(n, from) {
+					s.handler.Transmit(from, packet)
 				}
 			}
 		}

@@ -13,13 +13,17 @@ import (
 // After a forged notice none is looked at for this long, which bounds the signatures that a stranger can have checked.
 const forgedNoticeRest = 100 * time.Millisecond
 
-// noticePacket leaves out a date that does not fit. Gossip brings that.
-func noticePacket(n identity.Notice, to Endpoint) []byte {
-	packet := n.Append([]byte{version | kindNotice})
-	if to != nil && len(packet)+identity.DateSize > to.Transport().MTU {
-		return packet
+// noticePackets has a form with no date too, unless the way is known to take the whole. Gossip then brings the date.
+func noticePackets(n identity.Notice, to Endpoint) [][]byte {
+	short := n.Append([]byte{version | kindNotice})
+	whole := n.Date.Append(short)
+	switch {
+	case len(whole) == len(short) || len(whole) > to.Transport().MTU:
+		return [][]byte{short}
+	case isRadio(to) || to.Transport().Lossless:
+		return [][]byte{whole}
 	}
-	return n.Date.Append(packet)
+	return [][]byte{whole, short}
 }
 
 func (l *Link) showNotice(now time.Duration, to Endpoint) {
@@ -28,8 +32,10 @@ func (l *Link) showNotice(now time.Duration, to Endpoint) {
 		return
 	}
 	for _, n := range self.Notices.Of(self.Certificate.Name) {
-		if packet := noticePacket(n, to); l.mayEmit(now, to, len(packet)) {
-			l.set.handler.Transmit(to, packet)
+		for _, packet := range noticePackets(n, to) {
+			if l.mayEmit(now, to, len(packet)) {
+				l.set.handler.Transmit(to, packet)
+			}
 		}
 	}
 }

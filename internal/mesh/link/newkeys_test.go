@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,5 +24,14 @@ func TestAStrangerCanHaveFewNoticesChecked(t *testing.T) {
 	}
 	if checks != 10 || s.BadPackets != 4000 {
 		t.Error(checks, s.BadPackets)
+	}
+}
+
+func TestADatedNoticeAlsoGoesInAFormThatANarrowPathTakes(t *testing.T) {
+	authority := identity.NewKeys(identity.Seed{})
+	n := identity.IssueNotice(authority, "clinic-17", 1, authority.Public()).Dated(authority, 1)
+	packets := noticePackets(n, place{ipv4: true})
+	if slices.IndexFunc(packets, func(p []byte) bool { return len(p)+ipHeaders <= LeastMTU }) != 1 {
+		t.Errorf("it goes as %x", packets)
 	}
 }
