@@ -7,7 +7,7 @@ func Cause(payload []byte) string {
 		return "directory: hello"
 	case verbNews:
 		return "directory: news"
-	case verbFetchLines, verbLines:
+	case verbFetchLines, verbLines, verbAudit:
 		return "directory: pages"
 	case verbFetchRecords, verbRecords:
 		return "directory: records"

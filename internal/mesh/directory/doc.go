@@ -11,6 +11,6 @@
 // and the flags of a look-up's number are in answer.go.
 //
 // Records are signed, and the asker checks them. Hellos and pages are not. So a member that lies can make up landmarks, or
-// list nodes wrongly or not at all. Wrong lines in a copy of a page outlast the liar, until that page's landmark restarts
-// or rewrites it. Look-ups and pages do not go round a relay that drops them.
+// list nodes wrongly or not at all. Wrong lines in a copy of a page last until that page's landmark rewrites it,
+// as it does once the liar is revoked. Look-ups and pages do not go round a relay that drops them.
 package directory
