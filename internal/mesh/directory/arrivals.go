@@ -12,6 +12,8 @@ import (
 // have lately been listed, which costs the same however many are off.
 const (
 	mostArrivals = 8 * mostPolled
+	// So many are kept while anyone follows them. To read more would take longer than a round of polls.
+	mostFollowed = 8 * mostArrivals
 	// After this many questions in vain, the next nearest landmark is followed.
 	followTries = 2
 )
@@ -20,6 +22,8 @@ const (
 type arrivals struct {
 	ids   []wire.ID
 	count uint64 // of all that there have been
+
+	followedUntil time.Duration
 
 	// A node has a line from each of its anchors, so it is not noted again if it is among the last so many.
 	// That ends before it can have been struck off and come back.
@@ -31,9 +35,13 @@ func (a *arrivals) note(now time.Duration, ids []wire.ID) {
 	if now >= a.freshUntil {
 		a.fresh, a.freshUntil = 0, now+rollGap
 	}
+	most := mostArrivals
+	if now < a.followedUntil {
+		most = mostFollowed
+	}
 	for _, id := range ids {
 		if !slices.Contains(a.ids[len(a.ids)-a.fresh:], id) {
-			a.ids, a.count = append(a.ids[max(0, len(a.ids)+1-mostArrivals):], id), a.count+1
+			a.ids, a.count = append(a.ids[max(0, len(a.ids)+1-most):], id), a.count+1
 			a.fresh = min(a.fresh+1, mostPolled/4)
 		}
 	}
@@ -58,9 +66,10 @@ func (c *clerk) hearAskArrivals(now time.Duration, from relay.Address, m message
 		a, c.agent.followUntil = &c.agent.arrivals, now+askerMemory
 		c.dueAt = min(c.dueAt, max(now, c.agent.followAt))
 	}
-	ids := a.ids
-	if unheard := a.count - heard; unheard < uint64(len(ids)) {
-		ids = ids[len(ids)-int(unheard):]
+	a.followedUntil = now + askerMemory
+	ids := a.ids[max(0, len(a.ids)-mostArrivals):]
+	if unheard := a.count - heard; unheard <= uint64(len(a.ids)) {
+		ids = a.ids[len(a.ids)-int(unheard):]
 	}
 	if n := min(len(ids), mostPolled); n > 0 {
 		c.sendListed(now, from, a.count-uint64(len(ids)-n), ids[:n])
@@ -143,6 +152,6 @@ func (a *agent) hearArrivals(now time.Duration, holder wire.ID, count uint64, id
 	ids, fresh := f.news(count, ids)
 	a.arrivals.note(now, slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return !g.has(id) }))
 	if !fresh {
-		a.arrivals.count += 2 * mostArrivals
+		a.arrivals.count += 2 * mostFollowed
 	}
 }

@@ -101,7 +101,7 @@ func TestARosterIsPolledUntilLossesAreMadeGood(t *testing.T) {
 func TestARosterIsPolledAgainIfArrivalsWereMissed(t *testing.T) {
 	for name, miss := range map[string]func(*vigil){
 		"too many": func(v *vigil) {
-			for n := range wire.ID(mostArrivals) {
+			for n := range wire.ID(mostFollowed) {
 				v.arrive(2*rosterSize + n)
 			}
 		},
@@ -125,11 +125,11 @@ func TestARosterIsPolledWhileGapsKeepComing(t *testing.T) {
 	v := newVigil(1)
 	v.run(time.Minute)
 	v.arrive(77)
-	for n := range wire.ID(mostArrivals) {
+	for n := range wire.ID(mostFollowed) {
 		v.arrive(2*rosterSize + n)
 	}
 	for end := v.now + 2*followGap; !v.listed[77*rosterStep]; v.run(time.Millisecond) {
-		if v.book.clerk.arrivals.count += 2 * mostArrivals; v.now > end {
+		if v.book.clerk.arrivals.count += 2 * mostFollowed; v.now > end {
 			t.Fatal("the arrival is missed")
 		}
 	}
@@ -146,13 +146,22 @@ func TestAnOldArrivalListsNoNodeThatHasGoneSince(t *testing.T) {
 	}
 }
 
-// A round takes as long as that of a sixth as many names on a slow radio.
 func TestANodeThatArrivesInACrowdIsListedInTime(t *testing.T) {
+	arriveInACrowd(t, mostArrivals+1)
+	arriveInACrowd(t, 10_000)
+}
+
+func TestANodeThatArrivesInAHugeCrowdIsListedInTime(t *testing.T) {
 	knownissue.Expect(t, "After a very large alert over a slow link, a home that returns waits")
+	arriveInACrowd(t, 20_000)
+}
+
+// A round takes as long as that of a sixth as many names on a slow radio.
+func arriveInACrowd(t *testing.T, crowd wire.ID) {
 	v := newVigil(1)
 	v.size = 200_000
 	v.run(10 * time.Minute)
-	for n := range wire.ID(mostArrivals + 1) {
+	for n := range crowd {
 		v.arrive(v.size + n)
 	}
 	if v.run(30 * time.Second); !v.listed[v.size*rosterStep] {
