@@ -27,8 +27,11 @@ func TestALongLineElectsNoLandmarkThatMustRetire(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	net.Run(30 * time.Second)
-	elected := len(landmarks(net))
+	elected := 0
+	for range 30 {
+		net.Run(time.Second)
+		elected = max(elected, len(landmarks(net)))
+	}
 	if net.Settle(sim.SettleLimit); len(landmarks(net)) < elected {
 		t.Fatalf("%d of %d landmarks are left after %v", len(landmarks(net)), elected, net.Now())
 	}
