@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -19,6 +20,11 @@ func TestAClinicAndAHomeInABrowser(t *testing.T) {
 			browse(t, topic+".test.js", map[string]*member{"clinic": clinic, "home": home})
 		})
 	}
+}
+
+func TestTheHistoryKeepsNoWorkingLinkInABrowser(t *testing.T) {
+	knownissue.Expect(t, "A signed-out link stays in the browser's history")
+	browse(t, "signed-out.test.js", map[string]*member{"clinic": enroll(newAuthority(t), "clinic")})
 }
 
 func TestWarningsInABrowser(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-func TestARestoredNodeDoesNotOpenOnAFormerFriendsCopyAlone(t *testing.T) {
+// The clinic was ruined as its friend removed the card, or it ran on with a friend that the backup lacks.
+func TestLimitFormerFriendsARestoredNodeDoesNotOpenOnTheirCopyAlone(t *testing.T) {
 	t.Parallel()
 	for _, ranOn := range []bool{true, false} {
 		w := twoTowns(t, 1, 2, 10_000)
@@ -97,4 +98,32 @@ func TestCarriedMailThatIsYoungerThanARestoreArrives(t *testing.T) {
 		w.become(2*resumption, "delivered", ids...)
 		w.reads(resumption, "m1", "m2")
 	}
+}
+
+// The clinic was ruined as its link went down, or it ran on with a friend that the backup lacks.
+func TestLimitFormerFriendsWithNoSignOfALaterOneARestoredNodeOpens(t *testing.T) {
+	bothWays(t, "it ran on", func(t *testing.T, ranOn bool) {
+		w := twoTowns(t, 1, 2, 10_000)
+		w.Remove("clinic", "c2")
+		w.Remove("c2", "clinic")
+		w.wipeTogether("clinic", "c1", "c2") // so c2 has never been a friend
+		w.opens("clinic")
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.covered("clinic")
+		w.Cut("c1", "clinic")
+		if w.Cut("c1", "h1"); ranOn {
+			w.lose("c2", w.Remember)
+			w.lose("clinic", w.Remember)
+			w.reads(resumption, "m1")
+			w.Run(resumption)
+		}
+		w.each(w.Kill, "c2", "clinic")
+		w.RestoreBackup("clinic", "c2")
+		w.Restore("c1", "clinic")
+		w.Start("clinic")
+		w.opens("clinic")
+		if read, err := w.page(new(string)); err != nil || len(read) != 1 {
+			t.Errorf("it shows %v, %v", read, err)
+		}
+	})
 }

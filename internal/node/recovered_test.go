@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
 )
@@ -67,26 +68,37 @@ func TestMailAtANewerFriendIsRecoveredAfterARestore(t *testing.T) {
 }
 
 // A reader has had some letters in a term of which no record is left, and a disk from before then comes back with them.
+func readInALostTerm(t *testing.T, count int) (*reader, []string) {
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	w.write(mail.MaxBody, "m1")
+	var later []string
+	for i := range count {
+		later = append(later, fmt.Sprint("m", i+2))
+	}
+	w.write(0, later...)
+	(&reader{towns: w}).gets(slices.Concat([]string{"m1"}, later)...)
+	w.SetDiskFailing("c1", true)
+	w.lose("clinic", w.Snapshot, w.Wipe)
+	r := &reader{towns: w}
+	r.gets(later...)
+	w.Kill("clinic")
+	w.rebootMended("c1")
+	w.Rollback("clinic")
+	w.Start("clinic")
+	return r, later
+}
+
 func TestACursorNamesTheLettersOfALostTermAndTheRestAreRecovered(t *testing.T) {
 	t.Parallel()
 	for _, count := range []int{1, feed.MostNames, feed.MostNames + 2} {
-		w := twoTowns(t, 1, 1, 1_000_000)
-		w.onlyShortLettersFit("clinic", "c1")
-		w.write(mail.MaxBody, "m1")
-		var later []string
-		for i := range count {
-			later = append(later, fmt.Sprint("m", i+2))
-		}
-		w.write(0, later...)
-		(&reader{towns: w}).gets(slices.Concat([]string{"m1"}, later)...)
-		w.SetDiskFailing("c1", true)
-		w.lose("clinic", w.Snapshot, w.Wipe)
-		r := &reader{towns: w}
-		r.gets(later...)
-		w.Kill("clinic")
-		w.rebootMended("c1")
-		w.Rollback("clinic")
-		w.Start("clinic")
+		r, later := readInALostTerm(t, count)
 		r.gets(slices.Concat(later, recovered("m1"), recovered(later[:max(0, count-feed.MostNames)]...))...)
 	}
+}
+
+func TestACursorRepeatsNoneOfManyLettersOfALostTerm(t *testing.T) {
+	knownissue.Expect(t, "A recovered message can come twice")
+	r, later := readInALostTerm(t, feed.MostNames+2)
+	r.gets(append(later, recovered("m1")...)...)
 }

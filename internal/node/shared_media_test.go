@@ -99,19 +99,19 @@ func TestNoStartOrOutageJamsASharedChannel(t *testing.T) {
 }
 
 // flood has every home offer the first one 16 kB a second for 20 s.
-func (s radioStreet) flood(net *sim.Network, size int) (offered int) {
+func (s radioStreet) flood(net *sim.Network, size int) (answers []*sim.Answer) {
 	for range 20 * 16_000 / size {
 		for i := 1; i < s.homes; i++ {
-			net.Send(nth(i), offer(nth(0), size))
-			offered += size
+			answers = append(answers, net.Send(nth(i), offer(nth(0), size)))
 		}
 		net.Run(time.Second * time.Duration(size) / 16_000)
 	}
-	return offered
+	return answers
 }
 
 // Each copy is late, and another friend would be no sooner. With copies and headers, all that is offered would cross
 // the channel about seven times. What is accepted must fill it during the flood, and for the 10 s that a flooded path may have waiting.
+// A home that had fewer than eight accepted goes on offering.
 func TestAFloodOnASharedChannelDrains(t *testing.T) {
 	long.Test(t)
 	for _, s := range []radioStreet{{10, 8, 250, 0, 1000}, {12, 6, 400, 0.02, 50}} {
@@ -120,15 +120,26 @@ func TestAFloodOnASharedChannelDrains(t *testing.T) {
 				t.Parallel()
 				net, _ := s.start(t, uint64(seed), 1)
 				net.Run(2 * time.Minute)
-				airtime := time.Duration(float64(s.flood(net, size)) * 8 / s.kbitPerS * float64(ms))
-				net.Run(9 * airtime)
+				answers := s.flood(net, size)
+				airtime := time.Duration(float64(len(answers)*size) * 8 / s.kbitPerS * float64(ms))
+				end := net.Now() + 9*airtime
+				answered := func() bool { return !slices.ContainsFunc(answers, func(a *sim.Answer) bool { return !a.Done }) }
+				if net.RunUntil(9*airtime, answered); float64(7*taken(answers)*size)*8/s.kbitPerS < 30_000 {
+					t.Errorf("only %d letters of the flood were accepted", taken(answers))
+				}
+				for ; net.Now() < end; net.Run(min(time.Second, end-net.Now())) {
+					for i, idle := 1, answered(); idle && i < s.homes; i++ {
+						if net.Node(nth(i)).Status().Mail.Accepted < 8 {
+							answers = append(answers, net.Send(nth(i), offer(nth(0), size)))
+						}
+					}
+				}
 				accepted, pending := 0, 0
 				for _, name := range net.Names() {
 					status := net.Node(name).Status().Mail
 					accepted, pending = accepted+int(status.Accepted), pending+status.Pending
 				}
-				work := time.Duration(float64(7*accepted*size) * 8 / s.kbitPerS * float64(ms))
-				if read := len(net.Inbox(nth(0))); pending > 0 || read != accepted || work < 30*time.Second {
+				if read := len(net.Inbox(nth(0))); pending > 0 || read != accepted || accepted < 8*(s.homes-1) {
 					t.Errorf("after %s, %d of %d letters have arrived, and %d are pending", 9*airtime, read, accepted, pending)
 				}
 			})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -273,31 +274,42 @@ func TestMailForAFullPersonOutlastsARestoreAndStillFailsForCertain(t *testing.T)
 }
 
 // Only a friend that is given up knows what went: her second letter after the first was cancelled, or a neighbour's.
-func TestLimitLostHistoryALetterThatIsAsideFailsIfALostOneHasGone(t *testing.T) {
+func asideAfterALostLetter(t *testing.T, hers bool) (_ *towns, id string) {
+	w := withAFullPerson(t, 1)
+	first, second := w.accept(forPerson("ana", "a", 0)).ID, w.accept(forPerson("ana", "a", 0)).ID
+	w.Run(resumption)
+	w.Kill("h1")
+	if w.Run(resumption); hers {
+		w.cancels(first)
+		w.getsJust(firstAna, second)
+	} else {
+		w.getsJust(nextBed, w.accept(forPerson("bob", "b", 0)).ID)
+	}
+	w.Kill("h2")
+	w.IgnoreOutcomes("home")
+	w.restart("home", w.Wipe, func(identity.Name) { w.Start("h1") })
+	w.Run(resumption)
+	w.GiveUp("home", "h2")
+	w.opens("home")
+	return w, first
+}
+
+func TestALetterThatIsAsideNeverFollowsALaterOneThatIsLost(t *testing.T) {
 	t.Parallel()
 	bothHistories(t, func(t *testing.T, hers bool) {
-		w := withAFullPerson(t, 1)
-		first, second := w.accept(forPerson("ana", "a", 0)).ID, w.accept(forPerson("ana", "a", 0)).ID
-		w.Run(resumption)
-		w.Kill("h1")
-		if w.Run(resumption); hers {
-			w.cancels(first)
-			w.getsJust(firstAna, second)
-		} else {
-			w.getsJust(nextBed, w.accept(forPerson("bob", "b", 0)).ID)
-		}
-		w.Kill("h2")
-		w.IgnoreOutcomes("home")
-		w.restart("home", w.Wipe, func(identity.Name) { w.Start("h1") })
-		w.Run(resumption)
-		w.GiveUp("home", "h2")
-		w.opens("home")
+		w, first := asideAfterALostLetter(t, hers)
 		w.getsJust(firstAna)
 		if state := w.state(first); state != "expired" && state != "unknown" {
 			t.Errorf("it is %s", state)
 		}
 		w.getsJust(firstAna, w.accept(forPerson("ana", "a", 0)).ID)
 	})
+}
+
+func TestALetterThatIsAsideOutlastsANeighboursThatIsLost(t *testing.T) {
+	knownissue.Expect(t, "Mail for a full person can still fail early")
+	w, first := asideAfterALostLetter(t, false)
+	w.getsJust(firstAna, first)
 }
 
 func TestABacklogForAFullPersonKeepsOutNoNeighboursMail(t *testing.T) {

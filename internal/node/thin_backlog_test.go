@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
@@ -13,6 +14,14 @@ import (
 // strandedTown has senders around a ring of four gateways, from n100 on. Each has made its offers to the clinic while
 // the bridges were cut, and those have just come back.
 func strandedTown(t *testing.T, seed uint64, senders int, offers []mail.Offer, bridges ...sim.Link) *sim.Network {
+	net, accepted := strand(t, seed, senders, offers, bridges...)
+	if accepted != senders*len(offers) {
+		t.Fatalf("%d of %d offers were accepted", accepted, senders*len(offers))
+	}
+	return net
+}
+
+func strand(t *testing.T, seed uint64, senders int, offers []mail.Offer, bridges ...sim.Link) (_ *sim.Network, accepted int) {
 	links := append([]sim.Link{cable("east", "clinic", 2*ms, 20000)}, bridges...)
 	for i := range 4 {
 		links = append(links, cable(nth(100+i), nth(100+(i+1)%4), 2*ms, 1000), cable("east", eastern(nth(i)), 2*ms, 20000))
@@ -32,13 +41,11 @@ func strandedTown(t *testing.T, seed uint64, senders int, offers []mail.Offer, b
 		}
 		net.Run(time.Second)
 	}
-	if net.Run(time.Minute); taken(answers) != len(answers) {
-		t.Fatalf("%d of %d offers were accepted", taken(answers), len(answers))
-	}
+	net.Run(time.Minute)
 	for _, b := range bridges {
 		net.Restore(b.A, b.B)
 	}
-	return net
+	return net, taken(answers)
 }
 
 func repeated(o mail.Offer, times int) (offers []mail.Offer) {
@@ -125,4 +132,14 @@ func TestPiecesOfFailedLettersCrossNoMore(t *testing.T) {
 			t.Errorf("%d bytes crossed from 30 s after the last deadline", crossed)
 		}
 	})
+}
+
+func TestATownThatIsCutOffAcceptsNoMoreThanItsBridgeCarries(t *testing.T) {
+	knownissue.Expect(t, "A town that is cut off can accept more than its bridge carries")
+	letter := offer("clinic", 16_000)
+	letter.Deadline = 20 * time.Minute
+	net, accepted := strand(t, 1, 24, repeated(letter, 8), cable(nth(100), eastern(nth(0)), 20*ms, 10))
+	if net.Run(letter.Deadline); len(net.Inbox("clinic")) < accepted {
+		t.Errorf("%d of %d have arrived", len(net.Inbox("clinic")), accepted)
+	}
 }

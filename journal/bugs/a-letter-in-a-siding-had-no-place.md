@@ -6,4 +6,4 @@
 - **The model** (`sidingmodel`) now loses all the latest records too. It showed that a letter which was `expired` by the sender's word alone could arrive after a restore. So one that fails also gets a new number, and the destination refuses it by its key. It also found a rule that the code had and the model lacked: a letter that has come back does not step aside behind later ones.
 - **Tests.** In `internal/node/sidings_test.go`: `TestMailForAFullPersonOutlastsARestoreAndStillFailsForCertain` and `TestALetterThatHasWaitedForRoomKeepsItsPlaceInTheOutbox`. The model has neither forks nor the check at a start for a later letter in line, which is for holes that the log does not know of.
 - **Cost.** About 10 bytes in such a record. One more record for a letter that fails while aside.
-- **The limit.** The lost letter was her second, after the first was cancelled, or it was a neighbour's. `TestLimitLostHistoryALetterThatIsAsideFailsIfALostOneHasGone` plays both. A destination that kept a last for each address could tell them apart. That would only turn a true failure into a delivery, after lost history.
+- **The limit.** The lost letter was her second, after the first was cancelled, or it was a neighbour's. `TestALetterThatIsAsideNeverFollowsALaterOneThatIsLost` plays both. A destination that kept a last for each address could tell them apart. That would only turn a true failure into a delivery, after lost history.

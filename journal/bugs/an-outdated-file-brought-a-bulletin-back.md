@@ -14,6 +14,6 @@
 
 **Rows that this bears on.**
 
-- KJ14, a repeat with too low an age. A bulletin now leaves its sender only once it is saved, or after 2 s, so a repeat finds it in the file (`TestABulletinLeavesOnlyOnceItsSenderHasHadTimeToSaveIt`). That costs one sync. If the disk took no write, or was lost, and no friend is in reach, the sender sees the same as if the first call had never come. Only holding a warning back for a bad disk would avoid that. `TestLimitARepeatThatNoDiskKnowsOfCountsFromItselfUntilAFriendIsHeard` pins it, in place of the test that was expected to fail.
+- KJ14, a repeat with too low an age. A bulletin now leaves its sender only once it is saved, or after 2 s, so a repeat finds it in the file (`TestABulletinLeavesOnlyOnceItsSenderHasHadTimeToSaveIt`). That costs one sync. If the disk took no write, or was lost, and no friend is in reach, the sender sees the same as if the first call had never come. Only holding a warning back for a bad disk would avoid that. `TestARepeatThatNoDiskKnowsOfCountsFromItselfUntilAFriendIsHeard` pins it, in place of the test that was expected to fail.
 - KA2 and KL43, too low a number. A restored sender already answers 503 until friends have given its numbers back, and `restored_sender_numbers_a_bulletin_too_low` holds. The wait adds a sender whose file alone is old.
 - KL44, a tally that is forgotten past its deadline and behind 16 newer alerts, is the stated cap BU19, and no breach.

@@ -13,7 +13,7 @@ Its owner ends the wait by giving the former friend up, and the node then uses t
 
 The rule only adds a wait, and is not in the model.
 
-**Tests.** `TestARestoredNodeDoesNotOpenOnAFormerFriendsCopyAlone`, `TestAShelfSaysThatItLapsedUntilItsOwnerIsBack`.
+**Tests.** `TestLimitFormerFriendsARestoredNodeDoesNotOpenOnTheirCopyAlone`, `TestAShelfSaysThatItLapsedUntilItsOwnerIsBack`.
 
 **Cost.** That wait, and one write of a label at each removal and return.
 
@@ -100,4 +100,4 @@ With the new friend off, opening undoes the cancel in the second, and waiting br
 
 **Not built.** Trusting a friend that ran throughout and heard no farewell. It does so in both pasts.
 
-`TestARestoredNodeLosesNothingOnceFormerFriendsAreGivenUp` plays the eight seeds on with that remedy. Nothing is lost, false or stuck, so the `loss` of 617000354 is the wait. The judge is unchanged, and the seeds stay expected failures.
+`TestLimitFormerFriendsARestoredNodeLosesNothingOnceTheyAreGivenUp` plays the eight seeds on with that remedy. Nothing is lost, false or stuck, so the `loss` of 617000354 is the wait. The judge is unchanged, and the seeds stay expected failures.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
@@ -70,5 +71,26 @@ func TestAFolderKeepsNoticesAndRefusesAnOldCard(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(dir, DataDir)))
 	if set := must(must(Load(dir)).Notices(dir)); set.Generation("b") != 1 {
 		t.Error("the settings lack the card's notice")
+	}
+}
+
+func TestARestoredAuthorityRevokesForgottenKeysWhateverTheirDate(t *testing.T) {
+	for name, date := range map[string]uint64{"none": 0, "ahead of its clock": 9e15} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.Expect(t, "A restored authority's revocation can be overruled")
+			dir := t.TempDir()
+			must(CreateNetwork(dir, "coast"))
+			must(Enroll(dir, identity.NewRequest("a", identity.NewKeys(identity.Seed{1}))))
+			a := must(openAuthority(dir))
+			forgotten := identity.IssueNotice(a.keys, "a", 1, identity.NewKeys(identity.Seed{2}).Public())
+			if date > 0 {
+				forgotten = forgotten.Dated(a.keys, date)
+			}
+			heard := identity.NewNotices(a.network.Authority)
+			heard.Add(must(Revoke(dir, "a", 0, 0)))
+			if heard.Add(forgotten); !heard.Revoked("a") {
+				t.Error("keys from before the revocation have the name")
+			}
+		})
 	}
 }

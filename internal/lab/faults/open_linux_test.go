@@ -23,5 +23,5 @@ var open = map[string][]string{
 	},
 }
 
-// pastLimits demand the side of a limit that docs/promises.md has not taken.
-var pastLimits = []string{"read_letter_fails_behind_a_read_only_friend"}
+// pastLimits demand the side of a limit that docs/promises.md has not taken. Each must report the side that it has.
+var pastLimits = map[string]string{"read_letter_fails_behind_a_read_only_friend": "its sender says: failed unconfirmed"}

@@ -48,8 +48,14 @@ func build(dir string) {
 	os.Setenv(builtVariable, filepath.Join(dir, "new"))
 }
 
-// play gives a script a network, mounts and processes of its own, which all end with the test.
 func play(t *testing.T, script string) {
+	if _, err := output(t, script); err != nil {
+		t.Error(err)
+	}
+}
+
+// output gives a script a network, mounts and processes of its own, which all end with the test.
+func output(t *testing.T, script string) (string, error) {
 	if os.Getenv(builtVariable) == "" {
 		t.Skip("a fault on real processes: set VOLTMESH_FAULTS=1 to play it")
 	}
@@ -71,7 +77,6 @@ func play(t *testing.T, script string) {
 		cmd.Env = append(cmd.Env, "FAULT_CASE="+which)
 	}
 	out, err := cmd.CombinedOutput()
-	if t.Logf("%s", out); err != nil {
-		t.Error(err)
-	}
+	t.Logf("%s", out)
+	return string(out), err
 }

@@ -27,11 +27,21 @@ func TestOpenBugs(t *testing.T) {
 
 func TestFixedBugs(t *testing.T) {
 	files, _ := filepath.Glob("scripts/*.py")
-	failing := append(slices.Concat(slices.Collect(maps.Values(open))...), pastLimits...)
+	failing := slices.AppendSeq(slices.Concat(slices.Collect(maps.Values(open))...), maps.Keys(pastLimits))
 	for _, file := range files {
 		if script := strings.TrimSuffix(filepath.Base(file), ".py"); !strings.HasSuffix(script, "rig") && !slices.Contains(failing, script) {
 			t.Run(script, func(t *testing.T) { play(t, script) })
 		}
+	}
+}
+
+func TestLimitsOnRealProcesses(t *testing.T) {
+	for script, want := range pastLimits {
+		t.Run(script, func(t *testing.T) {
+			if out, _ := output(t, script); !strings.Contains(out, want) {
+				t.Errorf("it does not end with %q", want)
+			}
+		})
 	}
 }
 

@@ -82,14 +82,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"A failed message stays unconfirmed while its courier is away", 77002338, AtCouriers},
 		{"A failed message stays unconfirmed while its courier is away", 77002410, AtCouriers},
 		{"A failed message stays unconfirmed while its courier is away", 933000199, AtCouriers},
-		{"A restored node can wait for a friend that it never had", 617000195, AtFriends},
-		{"A restored node can wait for a friend that it never had", 617000354, AtFriends},
-		{"A restored node can wait for a friend that it never had", 617000413, AtFriends},
-		{"A restored node can wait for a friend that it never had", 617000419, AtFriends},
-		{"A restored node can wait for a friend that it never had", 617000444, AtFriends},
-		{"A restored node can wait for a friend that it never had", 617000482, AtFriends},
-		{"A restored node can wait for a friend that it never had", 617000481, AtFriends},
-		{"A restored node can wait for a friend that it never had", 618000177, AtFriends},
 		{"Mail waits if all of a node's friends stop writing just as it takes a letter", 77001145, AtCouriers},
 		{"Mail waits if all of a node's friends stop writing just as it takes a letter", 616000289, AtDisks},
 		{"Unread mail is not called delivered while no friend has room for it", 616000181, AtDisks},
@@ -116,7 +108,7 @@ func TestASeedWithANeedlessUnknownBreaksNothingElse(t *testing.T) {
 }
 
 // In these seeds a restored node waits, as only former friends have its latest copies. Here its owner then does as the status says.
-func TestARestoredNodeLosesNothingOnceFormerFriendsAreGivenUp(t *testing.T) {
+func TestLimitFormerFriendsARestoredNodeLosesNothingOnceTheyAreGivenUp(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	for _, seed := range []uint64{617000195, 617000354, 617000413, 617000419, 617000444, 617000481, 617000482, 618000177} {

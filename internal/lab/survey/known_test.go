@@ -22,6 +22,8 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		"a flood after a split":                  {late, 77002, 100, false},
 		"a town returns behind a thin bridge":    {late, 61002, 300, false},
 		"a thousand large letters fail at once":  {late, 62, 100, false},
+		"pieces of failed letters still cross":   {late, 43071, 100, false},
+		"stranded mail passes full bridges":      {late, 43000, 100, false},
 		"one timeout makes a name seem off":      {refused, 1390105, 60, false},
 		"a fast stream is refused":               {refused, 9045, 60, false},
 		"a crowd in one town is refused":         {refused, 9085, 60, false},

@@ -6,14 +6,20 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog/local"
 )
 
 func TestMailThatCanBeReadAgainIsKept(t *testing.T) {
+	isKeptOnceReadAgain(t, "far")
+	isKeptOnceReadAgain(t, "own")
+}
+
+func isKeptOnceReadAgain(t *testing.T, to identity.Name) {
 	r := newRig(t)
 	r.cut = true
-	r.own.box.Send(r.now, mail.Offer{To: "far", Body: []byte("first"), Deadline: time.Hour}, func(mail.Accepted, error) {})
+	r.own.box.Send(r.now, mail.Offer{To: to, Body: []byte("first"), Deadline: time.Hour}, func(mail.Accepted, error) {})
 	r.own.advance()
 	r.run(time.Second)
 	var late [][]byte
@@ -28,7 +34,7 @@ func TestMailThatCanBeReadAgainIsKept(t *testing.T) {
 	for i, origin := range []disk.Origin{{Suspect: "damaged"}, {}, {}} {
 		r.own.boot(r.own.Memory, origin)
 		r.run(time.Minute)
-		if s := r.own.box.Status(r.now); !s.CaughtUp || s.Pending != min(i, 1) {
+		if s := r.own.box.Status(r.now); !s.CaughtUp || s.Pending+s.Unread != min(i, 1) {
 			t.Fatalf("start %d has %+v", i, s)
 		}
 		term, _ := r.own.box.Term(r.now)

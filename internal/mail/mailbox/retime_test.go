@@ -74,6 +74,18 @@ func TestAWitnessThatIsHeardLateRetimesOnlyTheMailThatItKnowsOf(t *testing.T) {
 		a.restart(off, step)
 		a.write()
 	}
+	lost := func(a *aging, whileOff, beforeAnyWrite time.Duration) {
+		a.cut, a.now, a.own.step = true, a.now+time.Hour, whileOff
+		a.own.boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+		a.run(time.Minute)
+		a.own.step += beforeAnyWrite
+		if err := a.own.box.GiveUp(a.now, "pal"); err != nil {
+			a.t.Fatal(err)
+		}
+		a.run(time.Minute)
+		a.write()
+		a.link()
+	}
 	for name, history := range map[string]func(a *aging, step time.Duration){
 		"late in the boot": func(a *aging, step time.Duration) { alone(a, time.Hour, step); a.link() },
 		"after a trim":     func(a *aging, step time.Duration) { alone(a, time.Hour, step); a.trim(); a.link() },
@@ -83,18 +95,9 @@ func TestAWitnessThatIsHeardLateRetimesOnlyTheMailThatItKnowsOf(t *testing.T) {
 				a.link()
 			}
 		},
-		"at the next start": func(a *aging, step time.Duration) { alone(a, time.Hour, step); a.cut = false; a.restart(0, 0) },
-		"after a lost disk": func(a *aging, step time.Duration) {
-			a.cut, a.now, a.own.step = true, a.now+time.Hour, step
-			a.own.boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
-			a.run(time.Minute)
-			if err := a.own.box.GiveUp(a.now, "pal"); err != nil {
-				a.t.Fatal(err)
-			}
-			a.run(time.Minute)
-			a.write()
-			a.link()
-		},
+		"at the next start":                 func(a *aging, step time.Duration) { alone(a, time.Hour, step); a.cut = false; a.restart(0, 0) },
+		"after a lost disk":                 func(a *aging, step time.Duration) { lost(a, step, 0) },
+		"before the new disk's first write": func(a *aging, step time.Duration) { lost(a, 0, step) },
 	} {
 		for _, step := range []time.Duration{0, -10 * time.Minute, -time.Hour, -40 * 365 * day, 2 * time.Hour} {
 			t.Run(fmt.Sprint(name, " ", step), func(t *testing.T) {
@@ -137,5 +140,26 @@ func TestALetterFailsOnceALateWitnessShowsThatItIsOverdue(t *testing.T) {
 	a.write()
 	if a.link(); a.own.box.Status(a.now).Unconfirmed != 2 {
 		t.Errorf("%+v", a.own.box.Status(a.now))
+	}
+}
+
+// The clock stands still for an hour, before a run that hears no friend or after it. The friend counts the same.
+func TestLimitUnmeasuredTimeNoFriendTimesTheMailOfARunThatHeardNone(t *testing.T) {
+	var ages [2]time.Duration
+	for i, before := range []time.Duration{time.Hour, 0} {
+		a := &aging{rig: newRig(t)}
+		a.write()
+		a.cut = true
+		a.restart(before, -before)
+		a.write()
+		a.cut = false
+		if a.restart(time.Hour-before, before-time.Hour); before > 0 {
+			a.check("if it stood before")
+		}
+		unread, _, _ := a.own.box.Inbox(a.now, "", 2)
+		ages[i] = unread[1].Age
+	}
+	if (ages[0] - ages[1]).Abs() > time.Second {
+		t.Error(ages)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 )
@@ -86,4 +87,22 @@ func (r *rig) lastRequest() (post.Datagram, letter.Request) {
 	}
 	r.t.Fatal("nothing was sent")
 	return post.Datagram{}, letter.Request{}
+}
+
+// A sender on 891f273 does not say whose clock it has read.
+func TestAnUntiedPieceMustComeAgainAfterARestartOnTheSameDisk(t *testing.T) {
+	knownissue.Expect(t, "Mail from 891f273 can have a wrong age")
+	r := newRig(t)
+	start := r.own.box.clockStart
+	r.run(time.Minute)
+	item := letter.Item{Ask: letter.Take, Number: number(1), Size: 5, Piece: []byte("first")}
+	piece := encodeRequest(letter.Request{LeftAt: start + r.now, Items: []letter.Item{item}})
+	r.own.boot(r.own.Memory, disk.Origin{})
+	r.own.box.clockStart = start - time.Minute // by chance
+	r.run(time.Minute)
+	r.own.give(post.Datagram{From: "far", Payload: piece})
+	r.run(time.Second)
+	if list, _, _ := r.own.box.Inbox(r.now, "", 1); len(list) > 0 && list[0].Age < time.Minute {
+		t.Errorf("a letter of a minute has the age %s", list[0].Age)
+	}
 }

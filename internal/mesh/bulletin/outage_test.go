@@ -3,6 +3,8 @@ package bulletin
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // blackout has a chain of an office, a router and a home start again at those times of day.
@@ -113,7 +115,7 @@ func TestABulletinLeavesOnlyOnceItsSenderHasHadTimeToSaveIt(t *testing.T) {
 }
 
 // No disk of the sender has the first call. Or that never came.
-func TestLimitARepeatThatNoDiskKnowsOfCountsFromItselfUntilAFriendIsHeard(t *testing.T) {
+func TestARepeatThatNoDiskKnowsOfCountsFromItselfUntilAFriendIsHeard(t *testing.T) {
 	offer := Offer{Body: []byte("leave"), Lifetime: time.Hour, Key: "k"}
 	sender, restarted, home := office(t, "office"), office(t, "office"), board("home")
 	send(t, sender, 0, offer)
@@ -123,4 +125,19 @@ func TestLimitARepeatThatNoDiskKnowsOfCountsFromItselfUntilAFriendIsHeard(t *tes
 	meet(t, time.Hour, restarted, home)
 	expect(t, restarted, time.Hour)
 	expect(t, home, time.Hour)
+}
+
+func TestARepeatAfterALostDiskHasTheFirstCallsAge(t *testing.T) {
+	knownissue.Expect(t, "A repeated bulletin can seem younger than it is")
+	offer := Offer{Body: []byte("leave"), Lifetime: time.Hour, Key: "k"}
+	sender, restarted, home := office(t, "office"), office(t, "office"), board("home")
+	send(t, sender, 0, offer)
+	meet(t, 0, sender, home)
+	const later = 30 * time.Minute
+	restarted.Send(later, noon.Add(later), offer) // it may refuse
+	first, _ := home.Read(later, "")
+	repeat, _ := restarted.Read(later, "")
+	if len(first.Bulletins) > 0 && len(repeat.Bulletins) > 0 && repeat.Bulletins[0].Age < later-time.Minute {
+		t.Errorf("one bulletin has the ages %s and %s", first.Bulletins[0].Age, repeat.Bulletins[0].Age)
+	}
 }

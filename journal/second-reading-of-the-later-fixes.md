@@ -1,0 +1,79 @@
+# A second reading of the fixes since 16e583e6
+
+A reader (a model) that wrote none of them read each hunk that took a line out of a test, judge, model or script, and tried to refute each new limit.
+It changed no product code and no judge. Where an entry in `bugs/` disagrees with this one, this one is later. Figures are from the simulator, and refutations are reasoned.
+
+## Changed tests
+
+| Change | Verdict | Now |
+|---|---|---|
+| Survey seeds 43000 and 43071 left the expected failures. | **Weaker.** No test played them, and both still fail: one refusal, and four loud links. | They are back. |
+| `TestAFloodOnASharedChannelDrains` had its floor lowered twice, after failing. | **Weaker.** It drained as few as 23 letters, where it had demanded 72. The refusals are right, as what is accepted takes 54 to 565 s. | Refused homes offer again. The old floor holds within the old time, beside the new one. |
+| `read_letter_fails_behind_a_read_only_friend` was skipped. | **Weaker.** | `TestLimitsOnRealProcesses` demands the side that was chosen. |
+| The test of late mail's ages was replaced. | The 2% are an assumption's. It had lost the clock that is set before a new disk's first write. | That case is back, and passes. |
+| `TestMailThatCanBeReadAgainIsKept` went from the inbox to the outbox. | An entry with no copy is not listed, so the first form was wrong. | It has a letter to the node itself too. |
+| A repeated bulletin's expected failure became a passing test. | **Weaker.** | It is back. |
+| Three tests of cancels ask for their large letter. A test of vanished senders frees its mail first. | As strict. | Each fails with a planted fault: a lapse that waits for no copy, or no packing. |
+| The judge of ages, the double's excuse, the models, `delivered` behind a full friend, short mail behind large | Stricter. | Faults planted in retiming and in the rule for handovers were caught too. |
+| Dates on a lossy link, a repeated revocation, hidden lines, indexing in steps, notes in a catch-up, the rigs of `logtest` and `endurance` | As strict, by reading. | Unchanged. |
+| The set-up of `shelved_letter_with_a_refusal_stays_unconfirmed` | Its verdict is as strict, but its letters are no longer shelved. | The known issue says when they still are. |
+
+## Claims that fell
+
+Each is a known issue, with a test that is expected to fail.
+
+| Claim | What would tell the pasts apart, or be right in both | Is today's side the lesser harm? |
+|---|---|---|
+| Forgotten keys outlast a revocation, with no date or a later one. | Each revocation has a random number, and later keys name it. That needs no clock. The entry rejects it for its cost, and has a way to cross 9ca07a8 too. | Yes, for plain use. But a thief gains by it. |
+| A signed-out link can be copied from the history (PG2). | A link that works once, and a secret that is never in an address. | No. It is only simpler. |
+| Senders accept too much in an outage (KA42, KJ1). | In the seeds they can reach each other. In the new test a town accepts 192 letters, and 74 arrive. | Yes: the failures are true. The proof holds only for senders that are each alone. |
+| `blackout_makes_an_old_loss_look_new`, `upgrade_old_friend_makes_waiting_mail_unknown` | The other past needs a long cut from the friend that stayed on. The scripts have none, and that friend could say so. | Yes. The pair that the passing test plays does stand. |
+| Unread mail with no copy is not `delivered` (KA25). | Its sender is connected and has the body. It could keep that, and send it again as `recovered`. | Yes. A wait is true. |
+| A letter that is aside fails after a lost later one. | A last for each address, as its entry says. | Yes. |
+| A repeated bulletin counts its age anew (KJ14). | A 503 for a keyed call until friends are heard, and no bulletin leaves unsaved. | Yes. A late warning is worse. |
+| A piece of 891f273 is timed by the wrong boot (KA11). | With its disk intact, a boot can choose a clock far from the last one's. | Yes, as it is so rare. A lost disk, and that release as the destination, stay limits. |
+| A cursor names only 32 letters (KC3). | A longer one. The judge no longer excused that double, but the manual still did. | Yes. The other side is a loss. |
+
+## Claims that stand
+
+| Limit | What was tried | The side |
+|---|---|---|
+| No friend of the sender can write. | With three nodes only the destination can store the outcome, and it may be off. A 503 misses the deadline in one past, and `unknown` takes `delivered` back in the other. | Close. It takes one fault and the other side three, but its answer is true. |
+| A restored node waits for a later friend. | A note at the old friend needs a path. No timeout is safe. | Right: the owner is at hand, and an undone cancel is final. It is now "Former friends". Its eight seeds are played with the remedy, and the search still reports the wait. |
+| An old friend never heard that the node went on. | Only a wait at every restore would do. | Right. The manual did not say that acknowledgements and cancels are then undone. It does now, with a test. |
+| A read error of over 15 s | One dead sector would make a wait endless. | Right. |
+| Mail of a run that heard no friend cannot be timed. | The friend counts only the sum of both gaps. | Right. It now has a test of both pasts. |
+| Mail fails before a witness is heard. A witness may be 2% out. | A wait misses the deadline. | Right. |
+| Four pairs for a name that has passed on | A first letter knows nothing of the name, and friends' dates can be wrong alike. To refuse fails all such mail for a week, with no fault. | Right, but close for a sender on 9ca07a8, where one stopped clock gives a letter to the wrong holder. The manual now says that the early failure needs no wrong clock. |
+| After a blackout each node times a bulletin itself. | A vote fails where most clocks stand still. | Right, and it is 9ca07a8's. |
+| KL28, KL31, two losses 8 s apart | Nothing new. | Right. |
+
+No breach was found in KL16, KL17, KJ3, KJ9, KA49, KA67, KA78, KC10, the owner's counts, another person's cursor, or an offer that outlasts its token. The first two stay listed, as the manual is stricter than 9ca07a8's.
+Three verdicts rest on part of the evidence: KA43 was not played on real processes, 3 of storm 7104's 29 letters were read, and for 13 letters of 7105 the disks are gone.
+
+## Promises that are weaker than 9ca07a8's
+
+| Promise | Now | Listed as |
+|---|---|---|
+| T2, D1 | No `delivered` while no friend of the sender can write. | A limit |
+| K2, U3, A11 | A restore can wait for its owner, or undo what only a newer friend knew. | A limit |
+| X15 | A long read error loses a letter's place. | A limit |
+| X19 | A friend that stayed on does not time a run that never heard it. | A limit |
+| PE8 | Clocks can fail a new holder's mail, or give her the last one's. | A limit |
+| N5, X18 | A restored authority's revocation can be overruled. | A known issue |
+| B7, O1 | A town that is cut off accepts too much. | A known issue |
+| X12, X13, D14, D15 | A friend on 891f273, or a blackout, can make mail `unknown`. | A known issue |
+| X21 | Ages beside 891f273 can be minutes out. | Both |
+| BU11 | A repeated bulletin can seem younger. | A known issue |
+| LK8, X44 | A restored radio starts with no airtime, since the ruined one may have used it. | In the manual's page on links |
+| FW3, FW8 | Later bulletins pass a refused one, which may never be taken. A server must speak HTTP/1.1. | In its page on forwards |
+
+## The audit's two failures in `given-up`
+
+The judge is wrong in both. It is unchanged, so such rounds still fail.
+
+- **1512.** A reader with no cursor got letter 148 at 20.013 s, and the kill cut its acknowledgement short. The node lacked the letter from 37 s until its friend returned at 66 s.
+  No page of that time had it, so no confirmed acknowledgement covers it, and to drop it could be a loss. `checkShown` takes each acknowledgement to free all earlier reads. For such a reader it frees one page.
+- **1513.** Letter 87 was only on the wiped disk and at the friend that was given up. Later letters had arrived before that friend returned at 66 s.
+  To deliver it then would fail the same judge's check of order. It is `pending` until its deadline, as [A lost place](../docs/promises.md#a-lost-place) allows. `senderErased` sees it in the outbox, and so demands its arrival.
+  A right rule would demand that it never arrives, and fails by its deadline.
