@@ -61,7 +61,7 @@ func (t *Term) Append(b []byte) []byte {
 	for _, w := range t.waivers {
 		b = wire.AppendBytes(w.in.Append(b), w.name)
 	}
-	if len(t.ends) == 0 && t.Blind() == t.ID {
+	if t.old() {
 		return b
 	}
 	b = t.blind.Append(t.horizon.append(t.replaced.Append(append(b, 0)))) // no waiver is of term 0
@@ -70,6 +70,9 @@ func (t *Term) Append(b []byte) []byte {
 	}
 	return t.quiet.Append(b)
 }
+
+// old reports whether the term is like those of earlier releases, which end with their waivers.
+func (t *Term) old() bool { return len(t.ends) == 0 && t.Blind() == t.ID }
 
 // ParseTerm decodes one of any release.
 func ParseTerm(b []byte) (Term, error) {
@@ -93,6 +96,9 @@ func ParseTerm(b []byte) (Term, error) {
 	}
 	if r.Len() > 0 {
 		t.quiet = mark.ReadSet(r)
+	}
+	if t.old() {
+		t.replaced, t.horizon, t.blind, t.quiet = nil, horizon{}, t.ID, nil
 	}
 	return t, r.Close()
 }
