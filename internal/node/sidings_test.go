@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -358,4 +359,20 @@ func TestAFullPersonsNoticeOutlastsARestart(t *testing.T) {
 			t.Errorf("%s keeps it only in memory: %v", from, err)
 		}
 	}
+}
+
+func TestFullPeopleAtOneNameLeaveRoomForOtherNames(t *testing.T) {
+	t.Parallel()
+	w := &towns{Network: settledWith(t, sim.Options{Seed: 1, Memory: 2 << 20}, cable("home", "clinic", ms, 100_000), cable("home", "h1", ms, 100_000)), t: t}
+	w.IgnoreInbox("clinic", true)
+	for i := range 14 {
+		guest := mail.Person{Name: fmt.Sprint("guest", i), Tray: nextBed.Tray + mail.Tray(i)}
+		w.adds(guest, nil)
+		w.fillsTray(guest)
+		for range 250 {
+			w.Send("home", forPerson(guest.Name, "a", 0))
+		}
+		w.Run(5 * time.Second)
+	}
+	w.accept(labelled("h1", "b", 0))
 }

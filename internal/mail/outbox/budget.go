@@ -42,11 +42,13 @@ func (o *Outbox) memoryFor(urgent bool, overlooked int) bool {
 func (o *Outbox) waiting() int { return o.deadlines.Len() + o.overdue.Len() }
 
 // hogs reports whether one name's letters take as much as is still free for pending ones, or half as much as is free in all.
-// So names that are off leave room for others, and their failed letters need not be abandoned.
+// So names that are off leave room for others, and their failed letters need not be abandoned. Letters that are aside count by half,
+// and let one at a time through for their neighbours until they take seven eighths.
 func (o *Outbox) hogs(q *queue) bool {
 	letters, _ := q.inLine()
-	all := letters + q.cancelled.letters + q.unheard.letters
-	return letters > 0 && o.filled(letters) >= 16 || o.share(o.waiting()-o.excused()+2*all, o.queued) >= 32
+	all, aside := letters+q.cancelled.letters+q.unheard.letters, q.letters-letters
+	return letters > 0 && o.filled(letters+aside/2) >= 16 || aside > 0 && o.filled(aside/7) >= 16 ||
+		o.share(o.waiting()-o.excused()+2*all, o.queued) >= 32
 }
 
 // failedMailCrowdsOut reports whether unconfirmed letters to many names are about to keep out all new mail.

@@ -111,7 +111,9 @@ func (o *Outbox) dequeue(now time.Duration, m *message) {
 	o.unlink(now, m)
 	o.setReceipt(m, mark.Ticket{})
 	o.deadlines.Set(m, wire.Never)
-	m.to.letters = slices.DeleteFunc(m.to.letters, func(number mark.Mark) bool { return number == m.number })
+	if m.standing != aside { // else it has left that list, which may be long
+		m.to.letters = slices.DeleteFunc(m.to.letters, func(number mark.Mark) bool { return number == m.number })
+	}
 	delete(o.byNumber, m.number)
 	o.live, m.to.messages = o.live-m.cost, m.to.messages-1
 	m.progress, m.standing = progress{left: m.left}, inPlace

@@ -84,3 +84,19 @@ func TestAPersonsFailedLettersTakeNoneOfHerShare(t *testing.T) {
 		t.Errorf("her status is %+v", status)
 	}
 }
+
+// Each that lapses lengthens that list, so a search for each would take quadratic time.
+func TestALetterLeavesASidingWithNoSearchOfThoseInLine(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	s.offerTo("ana")
+	m := s.o.byNumber[s.numbers[len(s.numbers)-1]]
+	m.to.queue.shunt(s.o.stand(s.Now, m, aside))
+	if m.to.queue.leaveLine(s.Now, m); len(m.to.letters) > 0 {
+		t.Fatal("it is still listed")
+	}
+	m.to.letters = append(m.to.letters, m.number) // a search would take this out
+	if s.o.dequeue(s.Now, m); len(m.to.letters) == 0 {
+		t.Error("the list was searched")
+	}
+}
