@@ -118,7 +118,8 @@ func (c *catchUp) hear(f *friend, m *keeper.Message, t past.Term, genuine bool) 
 	}
 	c.offer(f, m)
 	c.floor, c.weighed, c.examined = mark.Max(c.floor, m.Floor), false, false
-	c.Held = append(c.Held, past.Listing{Set: c.sources[f].marks})
+	c.Lapse(f.name)
+	c.Held = append(c.Held, past.Listing{Set: c.sources[f].marks, Holder: f.name})
 	if !slices.ContainsFunc(c.Terms, held.Same) {
 		c.Terms = append(c.Terms, held)
 	}

@@ -7,6 +7,8 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/stream"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // GiveUp lets a node that is behind do without a friend that it waits for, in this catch-up.
@@ -26,12 +28,22 @@ func (g *Guard) GiveUp(now time.Duration, name identity.Name) error {
 		g.state.GivenUp, g.disk.Restate = append(g.state.GivenUp, name), true
 	}
 	if !f.givenUp {
-		f.givenUp = true
-		g.chooseAgain(now)
-		g.friends.renew(now, f)
+		g.doWithout(now, f)
 		g.host.Say(fmt.Sprintf("%s is given up: what it alone held is lost", name))
 	}
 	return nil
+}
+
+// doWithout forgoes for good what a friend is still sending, or that would close the node again at once.
+// A pause counts as the end of that, but not in two catch-ups in a row.
+func (g *Guard) doWithout(now time.Duration, f *friend) {
+	paused := now > f.heardAt+5*margin+f.transit(stream.Fragment) && !g.state.Term.GaveUp(f.name)
+	if g.catchUp != nil && (f.goneAt != wire.Never || paused) {
+		g.catchUp.Lapse(f.name)
+	}
+	f.givenUp = true
+	g.chooseAgain(now)
+	g.friends.renew(now, f)
 }
 
 // reprieve is for a given-up friend that answers for the first time. It reports whether that is in time to count.
@@ -48,9 +60,7 @@ func (g *Guard) reprieve(f *friend) bool {
 func (g *Guard) endReprieves(now time.Duration) {
 	for _, name := range g.state.GivenUp {
 		if f := g.roster.friend(name); f != nil && g.awaits(f) && g.roster.answering&f.bit == 0 {
-			f.givenUp = true
-			g.chooseAgain(now)
-			g.friends.renew(now, f)
+			g.doWithout(now, f)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // after is the catch-up that follows a term. It also returns the kept batches of term 0.
 func after(newest Term, e *Evidence) (next Term, kept string) {
-	e.Terms, e.Held = []HeldTerm{{Term: newest}}, []Listing{{e.Found.Marks}}
+	e.Terms, e.Held = []HeldTerm{{Term: newest}}, []Listing{{Set: e.Found.Marks}}
 	chosen := e.Choose(nextTerm, nil)
 	var names []string
 	for _, b := range chosen.Kept {

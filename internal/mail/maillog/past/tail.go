@@ -3,6 +3,7 @@ package past
 import (
 	"slices"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -11,7 +12,28 @@ import (
 // This file has a catch-up's part in what horizon.go describes.
 
 // A Listing is what a friend has said it holds.
-type Listing struct{ mark.Set }
+type Listing struct {
+	mark.Set
+	Holder identity.Name
+	lapsed bool
+}
+
+// Lapse is for a friend that went away before it could give all that it had listed. The catch-up does not rule on the rest.
+func (e *Evidence) Lapse(holder identity.Name) {
+	for i := range e.Held {
+		e.Held[i].lapsed = e.Held[i].lapsed || e.Held[i].Holder == holder
+	}
+}
+
+// offered returns what friends have listed, and have had the chance to give.
+func (e *Evidence) offered() (runs []mark.Run) {
+	for _, l := range e.Held {
+		if !l.lapsed {
+			runs = append(runs, l.Set...)
+		}
+	}
+	return runs
+}
 
 // holds reports whether a friend has listed a batch.
 func (e *Evidence) holds(f *Finding) bool {
@@ -168,10 +190,8 @@ func (e *Evidence) keepLate(c *Choice, f *Finding) {
 // friend has listed and could not give is no hole, or it would close the node again and again.
 func (e *Evidence) noteHoles(c *Choice, replaced func(mark.Mark) bool, revived mark.Set) {
 	known, expected := slices.Clone(e.Found.Marks), slices.Clone(c.Newest.Kept)
-	for _, l := range e.Held {
-		for _, run := range l.Set {
-			known.Add(run)
-		}
+	for _, run := range e.offered() {
+		known.Add(run)
 	}
 	for _, run := range c.Proposal.boots {
 		if run.Term == c.Newest.ID {
@@ -227,11 +247,9 @@ func (e *Evidence) widen(c *Choice) {
 	for _, f := range e.Found.List {
 		news = append(news, f.End())
 	}
-	for _, l := range e.Held { // also what could not be fetched, or it would close the node again and again
-		for _, run := range l.Set {
-			if !keeper.IsParcel(run.Mark) {
-				news = append(news, run.End())
-			}
+	for _, run := range e.offered() { // also what could not be fetched, or it would close the node again and again
+		if !keeper.IsParcel(run.Mark) {
+			news = append(news, run.End())
 		}
 	}
 	for boot, birth := range e.Found.Boots {

@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// halfCaughtUp has the clinic lose a disk with unread mail, and fetch some of that from its only friend.
+func halfCaughtUp(t *testing.T) (_ *towns, unread []string) {
+	t.Parallel()
+	w, unread := twoTowns(t, 1, 1, 10_000), labels("m", 1, 40)
+	w.become(resumption, "delivered", w.write(8000, unread...)...)
+	w.covered("clinic")
+	w.Change("clinic", "c1", func(c *radio.Conditions) { c.KbitPerS = 64 })
+	w.restart("clinic", w.Wipe)
+	w.Run(15 * time.Second)
+	return w, unread
+}
+
+func (w *towns) clinicDoesWithoutItsFriend() {
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		if err := n.GiveUp(now, "c1"); err != nil {
+			w.t.Error(err)
+		}
+	})
+	w.opens("clinic")
+}
+
+func TestAFriendThatWasGivenUpHalfWayBringsBackTheRest(t *testing.T) {
+	w, unread := halfCaughtUp(t)
+	w.Kill("c1")
+	w.Run(resumption)
+	w.clinicDoesWithoutItsFriend()
+	w.Start("c1")
+	w.Run(2 * time.Minute)
+	w.reads(resumption, unread...)
+}
+
+func TestAFriendsDiskThatGoesAwayHalfWayBringsBackTheRest(t *testing.T) {
+	w, unread := halfCaughtUp(t)
+	w.lose("c1", w.Snapshot, w.Wipe)
+	w.Run(2 * resumption)
+	w.opens("clinic")
+	w.lose("c1", w.Rollback)
+	w.Run(2 * time.Minute)
+	w.reads(resumption, unread...)
+}
+
+func TestAFriendThatWasGivenUpAsTooSlowClosesNothingAgain(t *testing.T) {
+	w, _ := halfCaughtUp(t)
+	w.clinicDoesWithoutItsFriend()
+	if w.RunUntil(time.Minute, func() bool { return !w.Node("clinic").Status().Mail.CaughtUp }) {
+		t.Error("it has closed again")
+	}
+}
