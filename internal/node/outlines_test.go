@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
@@ -108,6 +109,8 @@ func TestAFriendThatWasGivenOutlinesGetsTheRest(t *testing.T) {
 func TestNotesThatNoFriendHasAreNotWaitedFor(t *testing.T) {
 	w := opensWithoutItsNotes(t, 1)
 	w.restart("h1", w.Wipe)
+	w.within(5*time.Minute, "home to be covered", func() bool { return w.Node("home").Status().Mail.Covered })
+	w.Run(time.Hour + time.Minute)
 	w.getsNotes(0)
 	w.restart("home")
 	w.getsNotes(0)
@@ -215,5 +218,37 @@ func TestDrawnFaultsTakeNoNotesThatAreYetToCome(t *testing.T) {
 			w.wipeTogether("home", "h2")
 			w.getsNotes(manyNotes)
 		})
+	}
+}
+
+func TestAPassingFaultTakesNoNotesThatAreYetToCome(t *testing.T) {
+	for name, fault := range map[string]func(w *towns){
+		"a friend's late disk": func(w *towns) { w.mountLate("h1", func() {}) },
+		"a full disk": func(w *towns) {
+			w.Run(10 * time.Second)
+			w.Disk("home").SetFree(0)
+			w.Run(resumption)
+			w.Disk("home").SetFree(1 << 30)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := opensWithoutItsNotes(t, 1)
+			fault(w)
+			w.getsNotes(manyNotes)
+		})
+	}
+}
+
+func TestNotesThatAreErasedBeforeTheyAreBackLeaveTheDisk(t *testing.T) {
+	w, last := opensWithoutItsNotes(t, 1), nthNote(manyNotes-1).Data[:100]
+	w.dropsNotesFrom(manyNotes - 1)
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+	w.getsNotes(manyNotes - 1)
+	w.Run(resumption)
+	for i, end := w.Disk("home").Span(disk.Own); i < end; i++ {
+		if bytes.Contains(w.Disk("home").Read(disk.Own, i), last) {
+			t.Fatal("the disk has it")
+		}
 	}
 }

@@ -34,7 +34,7 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 	b.noting.Lock()
 	defer b.noting.Unlock()
 	keys, err := b.mailbox.NoteKeys()
-	if err != nil {
+	if err = cmp.Or(err, b.restoreFirst()); err != nil {
 		return err
 	}
 	noted, outdated, refused, err := b.noteErasure(with, doomed)
@@ -56,6 +56,19 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 	}
 	if errors.Join(b.mailbox.ChangeNotes(append(keys, outdated...), nil), b.mailbox.Purge()) != nil && len(keys) > 0 { // outdated ones only take room
 		return context.Canceled
+	}
+	return nil
+}
+
+// restoreFirst comes before an erasure, whose note tells only of the file's lines. It fails if some have yet to come back
+// from a friend. A file that cannot be read or written can still be erased.
+func (b *Book) restoreFirst() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if keys, err := b.noteKeys(); err == nil && b.ready() == nil && b.kept {
+		if _, err := b.restore(keys, true); err == nil {
+			return b.awaited
+		}
 	}
 	return nil
 }
@@ -168,8 +181,8 @@ func (b *Book) sentTo(with string, notes map[mail.NoteKey]bool) (sent map[string
 	if err := b.ready(); err != nil || !b.kept {
 		return nil, nil, cmp.Or(diskError(err), ErrNotKept)
 	}
-	if _, err := b.restore(keys, true); err != nil {
-		return nil, nil, err
+	if _, err := b.restore(keys, true); err != nil || b.awaited != nil {
+		return nil, nil, cmp.Or(err, b.awaited)
 	}
 	sent = map[string]bool{}
 	err = b.file.scan(0, func(l line) bool {

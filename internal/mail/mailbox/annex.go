@@ -19,12 +19,15 @@ func (b *Box) NoteKeys(now time.Duration) ([]mail.NoteKey, error) {
 }
 
 // Notes returns those with these keys, oldest first. After a catch-up it fails until their texts are back.
+// If no friend has the rest, it returns those that are back with the error.
 func (b *Box) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error) {
 	if b.wake(); b.annex == nil {
 		return nil, b.log.Closed(now)
 	}
-	if slices.ContainsFunc(keys, b.annex.Lacks) {
+	if slices.ContainsFunc(keys, b.annex.Awaits) {
 		return nil, b.log.Copier.AwaitsBulk(now)
+	} else if slices.ContainsFunc(keys, b.annex.Lacks) {
+		return b.annex.Read(keys), b.log.Copier.AwaitsBulk(now)
 	}
 	return b.annex.Read(keys), nil
 }

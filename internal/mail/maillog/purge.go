@@ -89,6 +89,7 @@ func (t *trimmer) replayPurge(record Record) {
 // advancePurge returns when it must be called again with no news.
 func (t *trimmer) advancePurge(now time.Duration) (next time.Duration) {
 	p := &t.purge
+	p.done, t.disk.Refilled = p.done && !t.disk.Refilled, false
 	if p.asked.None() || p.done && p.pass == nil || t.disk.Failing() || t.disk.Replace != nil {
 		return wire.Never
 	} else if now < p.at {

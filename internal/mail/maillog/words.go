@@ -35,6 +35,7 @@ const (
 
 	NoLack  = batch.NoLack
 	Awaited = batch.Awaited
+	Missing = batch.Missing
 	Lost    = batch.Lost
 
 	FirstKind  = batch.FirstKind

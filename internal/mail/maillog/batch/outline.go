@@ -26,8 +26,12 @@ type Lack uint8
 const (
 	NoLack  Lack = iota
 	Awaited      // the node's disk has only the outline
-	Lost         // and no more will come
+	Missing      // and so has each friend, though a disk or a card may yet come back
+	Lost         // no more will come
 )
+
+// MayCome reports whether bulk is lacking, and has not been given up.
+func (l Lack) MayCome() bool { return l == Awaited || l == Missing }
 
 // Lack is that of the bulk that lies there. Other records are whole in any case.
 func (h Home) Lack() Lack {

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	bulkRound = 500 * time.Millisecond
 	// A batch with less bulk than this is sealed in one part.
 	leastBulk = 1 << 10
+	// Bulk that no friend has is given up after this long, or sooner if a trim is needed.
+	missingFor = time.Hour
 )
 
 // chooseOutlines wants whole batches unless every friend stays one and is linked, or may be just about to be. A friend that is
@@ -81,6 +84,7 @@ type filler struct {
 	hollows []*hollow
 	gave    bool // see GaveOutlines
 	fillAt  time.Duration
+	lostAt  time.Duration // for what is Missing, or 0 if nothing has been since the last bulk came
 }
 
 func (c *Copier) findHollows() {
@@ -94,7 +98,7 @@ func (c *Copier) findHollows() {
 
 // noteOutlined is for a friend that is given a batch as the disk has it.
 func (c *Copier) noteOutlined(f *friend, b *batch.Batch) {
-	if b.Lack == batch.Awaited {
+	if b.Lack.MayCome() {
 		if i := slices.IndexFunc(c.hollows, func(h *hollow) bool { return h.Batch == b }); i >= 0 {
 			c.hollows[i].outlined, c.gave = c.hollows[i].outlined|f.bit, true
 		}
@@ -131,28 +135,54 @@ func (c *Copier) fill(now time.Duration, hasRoom func() bool) (next time.Duratio
 	return c.fillAt
 }
 
+// seekBulkAt is for a friend's answer, which may be from another disk than its last.
+func (c *Copier) seekBulkAt(f *friend) {
+	c.fillAt = 0
+	for _, h := range c.hollows {
+		h.outlined &^= f.bit
+	}
+}
+
 // review lets go of the batches that are whole or lost. A trim must replace the lost, or each boot would wait for them.
 func (c *Copier) review(now time.Duration) {
-	unheard, before, lost := c.unheard(), len(c.hollows), false
+	unheard, changed, lost := c.unheard(), false, false
 	c.roster.sought = 0
 	c.hollows = slices.DeleteFunc(c.hollows, func(h *hollow) bool {
-		holders := (h.Holders | unheard) &^ h.outlined
-		if h.Lack == batch.Awaited && (holders != 0 || h.come) {
-			c.roster.sought |= holders
-			return false
+		holders, before := h.Holders&^h.outlined, h.Lack
+		if before == batch.Awaited {
+			holders |= unheard &^ h.outlined
 		}
-		if h.Lack != batch.NoLack {
-			h.Lack, lost, c.row.Outdated = batch.Lost, true, mark.Max(c.row.Outdated, h.Key())
+		switch {
+		case !before.MayCome():
+		case holders != 0 || h.come:
+			h.Lack, c.roster.sought = batch.Awaited, c.roster.sought|holders
+		case before == batch.Awaited || c.lostAt == 0:
+			h.Lack, c.lostAt = batch.Missing, cmp.Or(c.lostAt, now+missingFor)
+		case now >= c.lostAt:
+			h.Lack = batch.Lost
 		}
-		return true
+		if h.Lack == batch.Lost {
+			lost, c.row.Outdated = true, mark.Max(c.row.Outdated, h.Key())
+		}
+		changed = changed || h.Lack != before || !h.Lack.MayCome()
+		return !h.Lack.MayCome()
 	})
 	if lost {
 		c.friends.say("some of what this node carried for others, or kept of its conversations, can no longer be fetched from a friend")
 	}
-	if len(c.hollows) < before {
+	if changed {
 		c.fillAt = now + 1 // for the users to see that
 		c.rescan()
+	} else if c.firstAwaited() == nil {
+		c.fillAt = c.lostAt
 	}
+}
+
+func (c *Copier) firstAwaited() *hollow {
+	if i := slices.IndexFunc(c.hollows, func(h *hollow) bool { return h.Lack == batch.Awaited }); i >= 0 {
+		return c.hollows[i]
+	}
+	return nil
 }
 
 func (c *Copier) beginRound(now time.Duration, f *friend) {
@@ -189,7 +219,7 @@ func (c *Copier) hearBulk(now time.Duration, f *friend, m *keeper.Message) {
 	if body, err := c.friends.secrets.OpenBatch(m); err != nil || h.IsOutline(body) {
 		h.outlined |= f.bit
 	} else if !h.come {
-		h.come = true
+		h.come, c.lostAt = true, 0
 		c.friends.disk.Fill(h.Batch, body)
 	}
 	if round.asked = slices.Delete(round.asked, i, i+1); len(round.asked) > 0 {
@@ -204,13 +234,16 @@ func (c *Copier) hearBulk(now time.Duration, f *friend, m *keeper.Message) {
 
 // BulkIsComing reports whether a friend that is in reach may have that of the oldest batch which lacks it.
 func (c *Copier) BulkIsComing() bool {
-	i := slices.IndexFunc(c.hollows, func(h *hollow) bool { return h.Lack == batch.Awaited })
-	return i >= 0 && (c.hollows[i].Holders|c.unheard())&^c.hollows[i].outlined&^c.roster.away[0] != 0
+	h := c.firstAwaited()
+	return h != nil && (h.Holders|c.unheard())&^h.outlined&^c.roster.away[0] != 0
 }
 
 // AwaitsBulk is the answer to a call that needs some which has yet to come.
 func (c *Copier) AwaitsBulk(now time.Duration) *mail.Closed {
 	closed := &mail.Closed{Cause: "it is still fetching its conversations (if a friend that has them is gone for good, remove its card)"}
+	if c.firstAwaited() == nil {
+		closed.Cause = "no friend has the rest of its conversations, and it waits up to an hour for a copy to turn up"
+	}
 	for _, f := range c.roster.friends {
 		if c.roster.sought&f.bit != 0 {
 			closed.WaitingFor = append(closed.WaitingFor, mail.Silent{Name: f.name, For: now - f.heardAt})

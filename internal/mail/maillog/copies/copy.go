@@ -90,7 +90,7 @@ func (c *Copier) hear(f *friend, m *keeper.Message) {
 	if f.stale && !c.freed {
 		c.replaced |= f.bit
 	}
-	c.fillAt = 0
+	c.seekBulkAt(f)
 	c.passed, c.lostCopies = mark.Max(c.passed, m.Safe), c.lostCopies || !m.Whole || m.Friends != c.roster.list || len(c.friends.former) > 0
 }
 

@@ -19,6 +19,7 @@ type Disk struct {
 	Replace   map[uint64][]byte // for one write, with no retry; see [disk.Write]
 	Boots     past.Lineage      // of the present term
 	Moving    []*batch.Batch    // to the end of the disk, until that is synced
+	Refilled  bool              // set when a Fill is synced, for whoever clears it
 	Filling   *batch.Batch      // the last batch, while it can take more records
 	FillUntil time.Duration     // that batch alone is no cause for a write before this
 
@@ -198,12 +199,13 @@ func (d *Disk) Synced(now time.Duration, err error, behind bool) {
 	}
 	for i, b := range c.batches {
 		b.Index, d.unsynced = c.firstIndex+uint64(i), d.unsynced-b.Size
-		switch outline := b.Rare().Fills; {
+		outline := b.Rare().Fills
+		switch d.Refilled = d.Refilled || outline != nil; {
 		case behind:
 			b.Body = nil
 		case outline == nil:
 			d.row.Places[batch.Durable] = b.Last
-		case outline.Lack == batch.Awaited:
+		case outline.Lack.MayCome():
 			d.row.Bytes, d.lastRead = d.row.Bytes+b.Size-outline.Size, nil
 			outline.Index, outline.Size, outline.Lack = b.Index, b.Size, batch.NoLack
 		}
