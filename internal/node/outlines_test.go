@@ -241,7 +241,7 @@ func TestAPassingFaultTakesNoNotesThatAreYetToCome(t *testing.T) {
 }
 
 func TestNotesThatAreErasedBeforeTheyAreBackLeaveTheDisk(t *testing.T) {
-	w, last := opensWithoutItsNotes(t, 1), nthNote(manyNotes-1).Data[:100]
+	w, last := opensWithoutItsNotes(t, 1), nthNote(manyNotes - 1).Data[:100]
 	w.dropsNotesFrom(manyNotes - 1)
 	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
 	w.getsNotes(manyNotes - 1)
