@@ -188,3 +188,31 @@ func TestOnlyABulletinThatIsRefusedIsPassed(t *testing.T) {
 		}
 	}
 }
+
+// withdrawing has a second bulletin until its server has had a request.
+type withdrawing struct {
+	warned
+	requests chan string
+}
+
+func (w withdrawing) Bulletins(string) (bulletin.Page, error) {
+	page, err := warnedTwice{}.Bulletins("")
+	if len(w.requests) > 0 {
+		page.Bulletins = page.Bulletins[:1]
+	}
+	return page, err
+}
+
+func TestABulletinThatEndsDuringARefusalIsNotSent(t *testing.T) {
+	node := withdrawing{requests: make(chan string, 2)}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		node.requests <- r.Header.Get("Idempotency-Key")
+		w.WriteHeader(http.StatusUnprocessableEntity)
+	}))
+	defer server.Close()
+	to, _ := url.Parse(server.URL)
+	f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: node}
+	if _, err := f.nextBulletin(t.Context()); err == nil || len(node.requests) != 1 {
+		t.Errorf("the server gets %d requests: %v", len(node.requests), err)
+	}
+}
