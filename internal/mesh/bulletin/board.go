@@ -116,7 +116,7 @@ func (s *sender) isNews(news *bulletin) bool {
 
 // add takes a genuine bulletin that is news, and owes it to every friend.
 func (b *Board) add(now time.Duration, s *sender, news bulletin, a age) *entry {
-	e := &entry{bulletin: news, label: news.labelUnder(s.permit), sentAt: now - a.counted, guessed: a.guessed, sure: a.sure, borrowed: !a.own, owed: ^slots(0)}
+	e := &entry{bulletin: news, label: news.labelUnder(s.permit), sentAt: now - a.counted, guessed: a.guessed, sure: a.sure, borrowed: !a.own, lender: a.run, owed: ^slots(0)}
 	s.entries = append(slices.DeleteFunc(s.entries, func(had *entry) bool { return had.topic == e.topic }), e)
 	slices.SortFunc(s.entries, byNumber)
 	s.entries = slices.Delete(s.entries, 0, max(0, len(s.entries)-Kept))

@@ -81,6 +81,7 @@ type age struct {
 	// Where it comes from is not written.
 	own       bool
 	witnessed time.Duration // see witness.go
+	run       uint64        // of the friend that gives it
 }
 
 func (a age) append(b []byte) []byte {
@@ -100,9 +101,10 @@ type entry struct {
 	guessed  time.Duration
 	refuted  time.Duration // what witnesses have taken off that
 	sure     bool
-	borrowed bool  // the guess is a friend's
-	owed     slots // to the friends that lack it
-	shown    bool  // it has been in force here, in this boot
+	borrowed bool   // the guess is a friend's
+	lender   uint64 // that friend's run
+	owed     slots  // to the friends that lack it
+	shown    bool   // it has been in force here, in this boot
 }
 
 func (e *entry) id() string { return "bulletin-" + hex.EncodeToString(e.label) }
@@ -120,8 +122,8 @@ func (e *entry) age(now time.Duration) age {
 }
 
 // mend takes what a friend has counted, and reports whether that was news. It never takes a higher guess, or one wrong
-// clock would end a warning everywhere. It takes a lower one from a witness, or if it has none of its own and
-// has not seen the bulletin end. A sure age never changes.
+// clock would end a warning everywhere. It takes a lower one from a witness, or if it has none of its own. Once it
+// has seen the bulletin end, only the lender can correct a borrowed guess. A sure age never changes.
 func (e *entry) mend(now time.Duration, a age) bool {
 	own := e.age(now)
 	switch gain := a.counted - own.counted; {
@@ -132,8 +134,8 @@ func (e *entry) mend(now time.Duration, a age) bool {
 	case !e.borrowed && a.witnessed > e.refuted && e.guessed > max(0, a.guessed+gain)+time.Second:
 		less := min(e.guessed-max(0, a.guessed+min(0, gain)), max(gain, a.witnessed-e.refuted))
 		e.guessed, e.refuted, a.counted = e.guessed-less, e.refuted+less, max(a.counted, own.counted)
-	case e.borrowed && (e.inForce(now) || !e.shown) && e.guessed > max(0, a.guessed+gain)+time.Second:
-		e.guessed, a.counted = max(0, a.guessed+min(0, gain)), max(a.counted, own.counted)
+	case e.borrowed && (e.inForce(now) || !e.shown || a.run != 0 && a.run == e.lender) && e.guessed > max(0, a.guessed+gain)+time.Second:
+		e.guessed, e.lender, a.counted = max(0, a.guessed+min(0, gain)), a.run, max(a.counted, own.counted)
 	case gain <= time.Second:
 		return false
 	default:

@@ -141,3 +141,21 @@ func TestARepeatAfterALostDiskHasTheFirstCallsAge(t *testing.T) {
 		t.Errorf("one bulletin has the ages %s and %s", first.Bulletins[0].Age, repeat.Bulletins[0].Age)
 	}
 }
+
+func TestOnlyItsLenderCorrectsAGuessThatHasEndedABulletin(t *testing.T) {
+	sender, mast, router, restarted, home := office(t, "office"), board("mast"), board("router"), board("router"), board("home")
+	mast.Run, router.Run, restarted.Run, home.Run = 1, 2, 3, 4
+	send(t, sender, 0, hour("leave"))
+	mast.Load(0, noon, sender.Save(0, noon))
+	meet(t, 0, mast, router)
+	restarted.Load(0, noon.Add(59*time.Minute), router.Save(0, noon))
+	meet(t, 0, restarted, home)
+	expect(t, home, 0, "leave")
+	const later = 2 * time.Minute
+	meet(t, later, mast, home) // for all the home knows, the mast's clock has stood still
+	expect(t, home, later)
+	meet(t, later, mast, restarted)
+	meet(t, later, restarted, home)
+	expect(t, home, 59*time.Minute, "leave")
+	expect(t, home, time.Hour)
+}

@@ -156,6 +156,7 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 	case kind == kindBulletin:
 		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); s != nil && in.Err() == nil {
 			delete(b.arrival.numbers, numbered{s.id, news.number})
+			a.run = b.runs[slot]
 			if e := b.take(now, s, news, a); e != nil {
 				e.owed.set(slot, false)
 			}
@@ -182,7 +183,7 @@ func (b *Board) hearList(now, ago time.Duration, slot int, in *wire.Reader) erro
 	}
 	for _, e := range s.entries {
 		a, has := ages[e.number]
-		if a.witnessed = b.witnessed[slot]; has {
+		if a.witnessed, a.run = b.witnessed[slot], b.runs[slot]; has {
 			b.mend(now, s, e, a)
 		}
 		if has || !s.known.has(slot) { // else it may be on its way
@@ -211,7 +212,7 @@ func (b *Board) Acknowledged(slot int) {
 // Closed implements [relay.Spreader].
 func (b *Board) Closed(slot int) {
 	b.open.set(slot, false)
-	b.witnessed[slot] = 0
+	b.witnessed[slot], b.runs[slot] = 0, 0
 	b.greeted.set(slot, false)
 	b.heard.set(slot, false)
 	b.busy.set(slot, false)

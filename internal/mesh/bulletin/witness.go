@@ -25,6 +25,7 @@ type metRun struct {
 type witnesses struct {
 	met       []metRun          // the latest last
 	witnessed [64]time.Duration // the off of the friend in each slot
+	runs      [64]uint64        // and its run, or 0
 }
 
 func (b *Board) meet(slot int, run uint64) {
@@ -33,7 +34,7 @@ func (b *Board) meet(slot int, run uint64) {
 		m = b.met[i]
 		b.met = slices.Delete(b.met, i, i+1)
 	}
-	b.met, b.witnessed[slot] = append(b.met, m), m.off
+	b.met, b.witnessed[slot], b.runs[slot] = append(b.met, m), m.off, run
 	if b.met = b.met[max(0, len(b.met)-keptRuns):]; i < 0 && b.Timed() && b.Changed != nil {
 		b.Changed()
 	}
