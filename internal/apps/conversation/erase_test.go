@@ -240,3 +240,12 @@ func TestARefusedErasureLeavesTheCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestABookWhoseFolderWentWithADiskCanBeErased(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "first")))
+	b = Open(filepath.Join(t.TempDir(), "people", "ann"), f)
+	check(t, errors.Join(b.Erase(), b.Begin()))
+	catchUp(t, b)
+	expect(t, b)
+}

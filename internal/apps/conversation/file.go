@@ -211,5 +211,8 @@ func (f file) remove() error {
 			return err
 		}
 	}
-	return folder.SyncDir(filepath.Dir(string(f)))
+	if err := folder.SyncDir(filepath.Dir(string(f))); !errors.Is(err, os.ErrNotExist) { // a person has none until she starts
+		return err
+	}
+	return nil
 }
