@@ -94,3 +94,14 @@ func TestAnOldCopyOfTheLedgerRenewsNoAirtime(t *testing.T) {
 		t.Error("what was used is forgotten")
 	}
 }
+
+func FuzzLedger(f *testing.F) {
+	now := time.Unix(1e9, 0)
+	f.Add(SpentLedger(now))
+	f.Add([]byte(`{"boot b":"2001-01-01T00:00:00Z","d":"9999-01-01T00:00:00Z"}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if owed := (&ledger{file: &file{text: text}, boot: "b"}).owed(now, "d"); owed < 0 || owed > link.AllowanceSpan {
+			t.Fatal(owed)
+		}
+	})
+}
