@@ -70,3 +70,16 @@ func FuzzDate(f *testing.F) {
 		}
 	})
 }
+
+func TestTheEarliestGenerationNeverFalls(t *testing.T) {
+	signer, keys := NewKeys(Seed{1}), replaced(1, "a", 1).Notice
+	set, revocation := NewNotices(signer.Public().Verify), IssueNotice(signer, "a", 0, PublicKeys{})
+	for i, n := range []Notice{keys, revocation, keys} {
+		if set.Add(n.Dated(signer, uint64(1+i))); set.Earliest("a") != 1 || set.Moves() != 1+i {
+			t.Errorf("after notice %d it is %d, with %d moves", i, set.Earliest("a"), set.Moves())
+		}
+	}
+	if set.Add(IssueNotice(signer, "a", 1, PublicKeys{})); set.Earliest("a") != 2 {
+		t.Error("revoked keys may return")
+	}
+}

@@ -104,6 +104,7 @@ type Notices struct {
 	authority VerifyKey
 	names     []Name // in the order of their first notices
 	byName    map[Name][]Notice
+	moves     int
 }
 
 // NewNotices returns an empty set for that authority's network.
@@ -131,9 +132,15 @@ func (s *Notices) Add(n Notice) (news bool, err error) {
 	case had == nil:
 		s.names = append(s.names, n.Name)
 	}
-	s.byName[n.Name] = list
+	generation, revoked := s.Generation(n.Name), s.Revoked(n.Name)
+	if s.byName[n.Name] = list; had == nil || generation != s.Generation(n.Name) || revoked != s.Revoked(n.Name) {
+		s.moves++
+	}
 	return true, nil
 }
+
+// Moves counts the notices that have changed which keys have a name. Other news is only a date, or a second revocation.
+func (s *Notices) Moves() int { return s.moves }
 
 // worthKeeping leaves the one or two of the highest rank, and then the one with the latest date.
 func worthKeeping(list []Notice) []Notice {
@@ -198,6 +205,14 @@ func (s *Notices) Generation(name Name) Generation {
 func (s *Notices) Revoked(name Name) bool {
 	list := s.Of(name)
 	return list != nil && (list[0].Revokes() || tied(list) || s.outdated(name))
+}
+
+// Earliest is the lowest generation that can have the name from now on. Keys that only lack the latest date may yet get it.
+func (s *Notices) Earliest(name Name) Generation {
+	if list := s.Of(name); list != nil && (list[0].Revokes() || tied(list)) {
+		return min(list[0].Generation+1, LastGeneration)
+	}
+	return s.Generation(name)
 }
 
 // Tied reports whether two keys have the name's highest generation.

@@ -54,12 +54,14 @@ func (n *Node) obeyNotices(now time.Duration) {
 	if slices.ContainsFunc(news, func(notice identity.Notice) bool { return slices.Contains(friends, notice.Name) }) {
 		n.useFriends(now, n.friends) // first, since the post takes a friend's key from its link
 	}
+	moved := n.noticedMoves != n.self.Notices.Moves()
+	n.noticedMoves = n.self.Notices.Moves()
 	for _, notice := range news {
 		n.bulletins.Noticed(now, notice.Name)
 		if n.noticeKeeper != nil {
 			n.noticeKeeper.Noticed(notice)
 		}
-		if n.mail != nil {
+		if n.mail != nil && moved {
 			n.post.Forget(notice.Name)
 			n.mail.Noticed(now, notice.Name)
 		}

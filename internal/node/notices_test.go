@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // behindOnNotices has just started "home", which lacks that many.
@@ -40,4 +41,23 @@ func TestANewNoticePassesOldOnesOnAThinLink(t *testing.T) {
 		t.Errorf("it is not among the %d that have come", len(net.Notices("home")))
 	}
 	deliver(t, net, "clinic", "home", 10*time.Second)
+}
+
+func TestANoticesNewDateCostsNoLetterThatIsArriving(t *testing.T) {
+	net := settled(t, 1, cable("clinic", "hub", ms, 100_000), cable("hub", "home", ms, 100), cable("home", "mast", ms, 100_000))
+	net.Kill("clinic")
+	notice := net.Replace("clinic")
+	announce(t, net, "hub", notice)
+	net.Start("clinic")
+	net.Run(time.Minute)
+	deliver(t, net, "clinic", "home", 10*time.Second)
+	had := len(net.Inbox("home"))
+	net.Send("clinic", mail.Offer{To: "home", Body: make([]byte, 60_000), Deadline: time.Hour})
+	for date := range uint64(10) {
+		net.Run(2 * time.Second)
+		announce(t, net, "home", notice.Dated(identity.NewKeys(identity.Seed{7: 1}), 1+date))
+	}
+	if len(net.Inbox("home")) == had {
+		t.Error("it has not arrived")
+	}
 }

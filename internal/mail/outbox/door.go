@@ -84,7 +84,7 @@ func (d Door) Sharing(body BodyID) []*Letter {
 }
 
 // Keys is the first generation of a name that a letter which is accepted now can go to.
-func (d Door) Keys(name identity.Name) identity.Generation { return d.o.earliestKeys(name) }
+func (d Door) Keys(name identity.Name) identity.Generation { return d.o.Self.Notices.Earliest(name) }
 
 // EraBefore is one that a name was known to have reached before a record was written, or 0.
 func (d Door) EraBefore(name identity.Name, record mark.Mark) mark.Term {
