@@ -17,6 +17,9 @@ It changed no product code and no judge. Where an entry in `bugs/` disagrees wit
 | The judge of ages, the double's excuse, the models, `delivered` behind a full friend, short mail behind large | Stricter. | Faults planted in retiming and in the rule for handovers were caught too. |
 | Dates on a lossy link, a repeated revocation, hidden lines, indexing in steps, notes in a catch-up, the rigs of `logtest` and `endurance` | As strict, by reading. | Unchanged. |
 | The set-up of `shelved_letter_with_a_refusal_stays_unconfirmed` | Its verdict is as strict, but its letters are no longer shelved. | The known issue says when they still are. |
+| A price went from 16 to 13 nepers, so that survey seed 90 passes. | The test is unchanged, but that is tuning to a seed. Its pass shows little. | The seed with other dice is an expected failure. |
+| The gaps of a roster, a crowd, a long line, a lossy link's backlog, WebSocket behind a proxy | As strict or stricter, by reading. | Unchanged. |
+| `erasure_after_a_catch_up_is_undone` repeats its call. Notes that no friend has are looked at after an hour. | Their verdicts are as strict. Both allow a new wait, which the manual states. | Unchanged. |
 
 ## Claims that fell
 
@@ -33,6 +36,14 @@ Each is a known issue, with a test that is expected to fail.
 | A repeated bulletin counts its age anew (KJ14). | A 503 for a keyed call until friends are heard, and no bulletin leaves unsaved. | Yes. A late warning is worse. |
 | A piece of 891f273 is timed by the wrong boot (KA11). | With its disk intact, a boot can choose a clock far from the last one's. | Yes, as it is so rare. A lost disk, and that release as the destination, stay limits. |
 | A cursor names only 32 letters (KC3). | A longer one. The judge no longer excused that double, but the manual still did. | Yes. The other side is a loss. |
+| A late witness does not time a handover, and the limit covers that. | It times the same boot's mail. | Yes. The failure is true. |
+| History and pouches are given up for room, or after an hour. | The node could wait, as 9ca07a8 did, or take them when they turn up. | No. A slow catch-up became a loss: 100 notes of 100 in the test. |
+| A friend that is given up while it sends brings back nothing. | The rest could be fetched with the node open. | No. |
+
+Two more losses had no entry among the known issues.
+
+- A long read error on a disk with no free inode. Its fixer had reasoned that.
+- **One of two friends that were given up returns.** Seed 995000585 looked only late, but a friend with the letter had been back for 31 s. `putsOff` fetches nothing while another friend is away, and a trim then erases the copy. Unread mail that was `delivered` was lost so. 16e583e6 has the same wait.
 
 ## Claims that stand
 
@@ -61,6 +72,8 @@ Three verdicts rest on part of the evidence: KA43 was not played on real process
 | X19 | A friend that stayed on does not time a run that never heard it. | A limit |
 | PE8 | Clocks can fail a new holder's mail, or give her the last one's. | A limit |
 | N5, X18 | A restored authority's revocation can be overruled. | A known issue |
+| K3, CO4, P12 | History and pouches can be lost while a friend has them. | A known issue |
+| K8 | A friend that was given up may bring back nothing. | A known issue |
 | B7, O1 | A town that is cut off accepts too much. | A known issue |
 | X12, X13, D14, D15 | A friend on 891f273, or a blackout, can make mail `unknown`. | A known issue |
 | X21 | Ages beside 891f273 can be minutes out. | Both |

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -55,4 +56,33 @@ func TestAFriendThatWasGivenUpAsTooSlowClosesNothingAgain(t *testing.T) {
 	if w.RunUntil(time.Minute, func() bool { return !w.Node("clinic").Status().Mail.CaughtUp }) {
 		t.Error("it has closed again")
 	}
+}
+
+func TestAFriendThatWasGivenUpAsTooSlowBringsBackTheRest(t *testing.T) {
+	knownissue.Expect(t, "A friend that was given up can return, and its mail still be lost")
+	w, unread := halfCaughtUp(t)
+	w.clinicDoesWithoutItsFriend()
+	w.Run(10 * time.Minute)
+	w.reads(resumption, unread...)
+}
+
+func TestOneOfTwoFriendsThatWereGivenUpBringsBackItsMail(t *testing.T) {
+	knownissue.Expect(t, "A friend that was given up can return, and its mail still be lost")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.covered("clinic")
+	w.each(w.Kill, "c1", "c2")
+	w.restart("clinic", w.Wipe)
+	w.Run(time.Minute)
+	w.GiveUp("clinic", "c2")
+	w.clinicDoesWithoutItsFriend()
+	w.Start("c1")
+	w.Run(time.Hour)
+	for range 60 { // enough for a trim
+		w.try("clinic", labelled("home", "photo", 30_000))
+		w.Run(5 * time.Second)
+	}
+	w.Wipe("c2")
+	w.Start("c2")
+	w.reads(10*time.Minute, "m1")
 }

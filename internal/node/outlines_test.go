@@ -173,7 +173,18 @@ func TestACatchUpLeavesNoTrimForLaterThatVoidsAnotherFriendsCopy(t *testing.T) {
 	w.getsNotes(10)
 }
 
-func TestAFullDiskIsFreedThoughNotesAreOutOfReach(t *testing.T) {
+func TestAFullDiskIsFreedThoughNotesAreOutOfReach(t *testing.T) { trimsWithoutItsNotes(t) }
+
+func TestNotesThatAFriendStillHasOutlastATrimForRoom(t *testing.T) {
+	knownissue.Expect(t, "What a catch-up leaves for later can be lost")
+	w := trimsWithoutItsNotes(t)
+	w.Disk("home").SetFree(1 << 30)
+	w.Start("h2")
+	w.Run(10 * time.Minute)
+	w.getsNotes(manyNotes)
+}
+
+func trimsWithoutItsNotes(t *testing.T) *towns {
 	w := opensWithoutItsNotes(t, 2)
 	w.Kill("h2")
 	w.restart("h1", w.Wipe)
@@ -182,6 +193,7 @@ func TestAFullDiskIsFreedThoughNotesAreOutOfReach(t *testing.T) {
 	for _, label := range labels("m", 1, 50) {
 		w.become(resumption, "delivered", w.write(20_000, label)...)
 	}
+	return w
 }
 
 func TestFreedMailHoldsUpNoCatchUp(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func init() { sectorPatience = 16 * time.Millisecond }
@@ -114,6 +115,28 @@ func TestRecordsThatCanBeReadAgainMuchLaterAreAppendedOnce(t *testing.T) {
 		if !slices.EqualFunc(late, lacked, bytes.Equal) || len(slices.Compact(counts)) != 3 || exists(bad) || notes != nil {
 			t.Errorf("%s has %v records of %d, and the notes %v", log, counts, len(lacked), notes)
 		}
+	}
+}
+
+func TestAnUnreadSegmentIsKeptWithNoInodeForItsNote(t *testing.T) {
+	knownissue.Expect(t, "A long read error can lose mail on a disk with no free inode")
+	r, _ := healthy(t)
+	bad := r.segments(disk.Own)[0]
+	r.before = func(_, path string) error {
+		if strings.Contains(path, "unread+") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	r.reading = func(path string, _ int64, n int) (int, error) {
+		if path == bad && n > 0 {
+			return 0, syscall.EIO
+		}
+		return n, nil
+	}
+	must(t, r.reopen().do(disk.Own, disk.Write{Append: numbered(1, 1), DropBelow: 1 << 30}))
+	if r.reopen(); !exists(bad) {
+		t.Error("the segment is gone")
 	}
 }
 

@@ -101,3 +101,14 @@ func TestBacklogsCrossThinBridgesInTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAFloodOnARingOfThinBridgesIsOnTimeWithOtherDice(t *testing.T) {
+	knownissue.Expect(t, "Mail across a slow or flooded link can be over 30 s late")
+	for d := range uint64(3) {
+		p := NewPlan(90, 100)
+		p.Seed += (d + 1) << 40
+		if r := p.Play(1); !r.Passed() {
+			t.Fatalf("%s\n%+v", p, r.Problems)
+		}
+	}
+}

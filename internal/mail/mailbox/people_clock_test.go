@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
@@ -54,5 +55,23 @@ func TestTimeSpentRunningVouchesForAHandoverThroughABlackoutOfAll(t *testing.T) 
 		if got, sure := r.own.box.People().trayOf(r.now, "bed-4", 2*ran, letter.Postmark{}); got == second.Tray && sure {
 			t.Errorf("after a step of %s, she gets an undated letter for the last holder", step)
 		}
+	}
+}
+
+func TestAFriendThatIsHeardLateTimesAHandover(t *testing.T) {
+	knownissue.Expect(t, "A restart with a wrong clock can falsify ages")
+	a := &aging{rig: newRig(t)}
+	first, second, people := mail.Person{Name: "bed-4", Tray: 1 << 20}, mail.Person{Name: "bed-4", Tray: 2 << 20}, a.own.box.People()
+	people.Add(a.now, first, func(error) {})
+	people.Remove(a.now, first, nil, func(error) {})
+	a.run(time.Second)
+	people.Add(a.now, second, func(error) {})
+	a.write()
+	a.cut = true
+	a.restart(10*time.Hour, -10*time.Hour)
+	a.link()
+	a.check("its mail")
+	if got, sure := a.own.box.People().trayOf(a.now, "bed-4", 5*time.Hour, letter.Postmark{}); got != second.Tray || !sure {
+		t.Errorf("her letter goes to tray %d: %t", got, sure)
 	}
 }
