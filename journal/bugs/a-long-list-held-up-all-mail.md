@@ -8,8 +8,12 @@
 
 **Rejected.** 429 for such letters. A town's list has nearly every name.
 
-**Left.** The rest is still written at once if an earlier list with the same key ends, since the new one must take over its letters. So it is for a 33rd waiting letter, and for one whose state is asked for or that an alert follows.
-`TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` is expected to fail.
-Two cures for that were weighed, and neither built. If the cancel waits for the new list, the wrong one goes on arriving for as long. If it spares the shared letters meanwhile, they can arrive after a cancel whose corrected list is then refused. Both trade late mail for unwanted mail.
+**The cancel of a list that is being corrected** still had the rest written at once, since the new list must take over its letters. Two cures were rejected. If the cancel only waits, the wrong list goes on arriving.
+If it is written and spares the shared letters, a crash cancels those, which spoils the new list. Now the letters to all other names are cancelled at once, the old list pauses, and its end and the answer follow the new list.
+The cost: a crash or a full disk meanwhile leaves the unanswered cancel done in part, and a later letter to an unsent name still takes the old alert along.
+`TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` and `TestACancelThatWaitsForACorrectedListStopsTheOtherNamesAtOnce` show it.
+
+**Left.** The rest is still written at once if the earlier list reaches its deadline, which cannot wait. So it is for a 33rd waiting letter, and for one whose state is asked for or that an alert follows.
+`TestTheDeadlineOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` is expected to fail.
 
 **Tests.** `TestALetterToANameOnALongListHoldsUpNoOtherMail`, `TestWhatFollowsALongListHoldsUpNoOtherMail`, `TestALetterThatWaitsForALongListHasItsStateAndItsPlace`.
