@@ -5,3 +5,4 @@
 **Fix.** The parser drops them, by the writer's test. The input is in the fuzzer's corpus.
 
 A search for new decoders with no fuzzer found the two parts of a sealed batch, which now have `FuzzParts`.
+The outbox's `FuzzRecord` panicked in its own set-up, whose log had no disk. It now has a real one.

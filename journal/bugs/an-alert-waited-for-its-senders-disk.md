@@ -12,7 +12,8 @@
 
 ## Still open: `unconfirmed` while a friend of the sender is off
 
-Both ways were only reasoned through.
+The first way was built: an end that is not at every friend after 10 s asks for bars, as after a catch-up. The reachable name then expired in time in both of the simulator's tests.
+But after a cancel with one friend off, and lost disks at the sender and its other friend, the name read the alert that had been called `expired`. So it was taken out. The second way was only reasoned through.
 
 - A [bar](../bars.md) at the name reaches to the number of the alert's end. If the sender then catches up from the absent friend alone, the alert goes on with higher numbers, and arrives after `expired`.
 - A cancelled letter holds for the key, and spoils a corrected list. `TestACancelSpoilsNoLaterListWhileAFriendIsOff` forbids that.

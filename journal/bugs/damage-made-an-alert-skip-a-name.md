@@ -11,6 +11,9 @@ The limit of 256 alerts bounds it instead: by arithmetic, at most about 25 kB fo
 
 **What no design can mend.** 843aa44 let later mail to a name pass its unfinished alert, and did not record whether that mail had arrived. If it has, the alert can only come out of order or fail.
 It fails at its deadline, and its state says so, which the second promise allows. `TestAnOldAlertThatWasPassedDoesNotArriveLast` pins that. Asking the name first could turn some of those true failures into deliveries, and was not built.
-On a second reading, asking is not enough. The alert's letter would need a number below the later one's, and the marks below that belong to other records. Numbering the later letter again would change its id, unless it has a key.
+On a second reading, asking is not enough. The alert's letter would need a number below the later one's, and the marks below that belong to other records.
+A sketch wrote the alert's letter and numbered the name's pending letters again behind it. An imported letter has its id in its tag, so the fear for ids seems to have been wrong.
+The expected failure then passed, and the pinned test, which plays the same case, failed. It was not kept. By reading, a later letter that had left could arrive twice, and letters from before the alert moved too.
+What is left to try is to move only letters that are younger than the alert and never left, in one write with the alert's.
 
 **Test.** `TestAnAlertsLetterKeepsItsPlaceIfDamageSparesALaterOne`, and that seed.

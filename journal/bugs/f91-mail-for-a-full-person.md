@@ -34,3 +34,6 @@ One that has waited is written and copied a second time.
 
 **Later.** Letters that are aside now [outlast a restore](a-letter-in-a-siding-had-no-place.md). The early failure of those that have left stays, and `TestMailForATrayThatIsOverdrawnAllTheWayWaitsForItsDeadline` shows it. Two cures were reasoned, and not built.
 A bar on each of hers would let them step aside, but pouches carry no bars, and a plain query that meets a bar refuses the letter for good. New numbers for her neighbours' letters would double those that have no key.
+
+A third was built: her letters step aside where they were cancelled, though they have left. That test then passed. But with one courier off as they stepped aside, and back once she had room, her letter still ended `expired` (simulator, one run).
+By reading, a copy under the old number could also be taken after the destination was told to forget it. So it was not kept. A cure needs a refusal by number alone that a receipt can carry.

@@ -9,7 +9,6 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
-	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -27,9 +26,10 @@ func FuzzRecord(f *testing.F) {
 	m.shared, m.size = 7, 4
 	f.Add(byte(kindLetter), m.encodeLetter(nil)[1:])
 	f.Add(byte(kindReminder), m.encodeReminder()[1:])
+	f.Add(byte(kindDisowned), []byte("id"))
 	self := identity.Self{Keys: identity.NewKeys(identity.Seed{})}
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
-		o, record := New(Config{Self: self}, &maillog.Log{Past: &past.Term{}}), maillog.Record{Mark: number, Data: append([]byte{kind}, rest...)}
+		o, record := New(Config{Self: self}, newScript(t).Log), maillog.Record{Mark: number, Data: append([]byte{kind}, rest...)}
 		o.Replay(record)
 		carried, r := o.Carry(record), wire.NewReader(rest)
 		if l := readLetter(r); kind == kindLetter && r.Close() == nil && !l.bodiless { // Open gives such a one its lapse
