@@ -67,7 +67,6 @@ func TestAFriendThatWasGivenUpAsTooSlowBringsBackTheRest(t *testing.T) {
 }
 
 func TestOneOfTwoFriendsThatWereGivenUpBringsBackItsMail(t *testing.T) {
-	knownissue.Expect(t, "A friend that was given up can return, and its mail still be lost")
 	w := twoTowns(t, 1, 2, 10_000)
 	w.become(resumption, "delivered", w.write(0, "m1")...)
 	w.covered("clinic")

@@ -236,6 +236,16 @@ func TestDrawnFaultsTakeNoNotesThatAreYetToCome(t *testing.T) {
 func TestAPassingFaultTakesNoNotesThatAreYetToCome(t *testing.T) {
 	for name, fault := range map[string]func(w *towns){
 		"a friend's late disk": func(w *towns) { w.mountLate("h1", func() {}) },
+		"a late disk, and a log worth trimming": func(w *towns) {
+			w.lose("h1", w.Snapshot, w.Wipe)
+			w.Run(2 * resumption)
+			w.IgnoreInbox("clinic", false)
+			for _, label := range labels("m", 1, 100) {
+				w.become(resumption, "delivered", w.write(20_000, label)...)
+			}
+			w.lose("h1", w.Rollback)
+			w.Run(10 * time.Minute) // it lacks those 2 MB too
+		},
 		"a full disk": func(w *towns) {
 			w.Run(10 * time.Second)
 			w.Disk("home").SetFree(0)

@@ -20,7 +20,7 @@ const (
 	bulkRound = 500 * time.Millisecond
 	// A batch with less bulk than this is sealed in one part.
 	leastBulk = 1 << 10
-	// Bulk that no friend has is given up after this long, or sooner if a trim is needed.
+	// Bulk that no friend has is given up after this long, or sooner if mail needs the room.
 	missingFor = time.Hour
 )
 
