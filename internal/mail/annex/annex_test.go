@@ -232,3 +232,18 @@ func TestAPatientNoteWaitsForAFriendsWord(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareThatOneNoteHasSpentStaysSoAsItShrinksALittle(t *testing.T) {
+	w, photo := newWorld(), make([]byte, 60_000)
+	w.change(nil, mail.Note{Key: 1, Data: photo})
+	for free := int64(8 << 20); w.a.fits(len(photo) * 9 / 10); free -= 1 << 10 {
+		w.Own.SetFree(free)
+	}
+	next := mail.Note{Key: 2, Data: photo, Spare: true}
+	if err := w.change(nil, next); err != mail.ErrNotesSpent {
+		t.Error(err)
+	}
+	if err := w.change([]mail.NoteKey{1}, next); err != mail.ErrDiskFull {
+		t.Errorf("with no other note: %v", err)
+	}
+}
