@@ -85,7 +85,7 @@ func (s Set) Gap(r Run) (gap Run, found bool) {
 // Gaps yields all the parts of r that are not in the set.
 func (s Set) Gaps(r Run) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
-		for gap, found := s.Gap(r); found && yield(gap); gap, found = s.Gap(r) {
+		for gap, found := s.Gap(r); found && yield(gap) && gap.Last < r.Last; gap, found = s.Gap(r) {
 			r.Place = gap.Last + 1
 		}
 	}
