@@ -6,6 +6,8 @@
 
 **Fix.** They wait for the list instead. A letter is held like one that awaits a look-up, a short alert becomes a draft, and a cancel follows the alert's acceptance in the same event. None is answered before, so a crash loses nothing accepted.
 
+Asking for such a letter's state also had the rest written. It now gets 503 until the letter is accepted, as asking for the list does.
+
 **Rejected.** 429 for such letters. A town's list has nearly every name.
 
 **The cancel of a list that is being corrected** still had the rest written at once, since the new list must take over its letters. Two cures were rejected. If the cancel only waits, the wrong list goes on arriving.
@@ -13,7 +15,7 @@ If it is written and spares the shared letters, a crash cancels those, which spo
 The cost: a crash or a full disk meanwhile leaves the unanswered cancel done in part, and a later letter to an unsent name still takes the old alert along.
 `TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` and `TestACancelThatWaitsForACorrectedListStopsTheOtherNamesAtOnce` show it.
 
-**Left.** The rest is still written at once if the earlier list reaches its deadline, which cannot wait. So it is for a 33rd waiting letter, and for one whose state is asked for or that an alert follows.
+**Left.** The rest is still written at once if the earlier list reaches its deadline, which cannot wait. So it is for a 33rd waiting letter, and for one that is cancelled or that an alert follows.
 `TestTheDeadlineOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` is expected to fail.
 
 **Tests.** `TestALetterToANameOnALongListHoldsUpNoOtherMail`, `TestWhatFollowsALongListHoldsUpNoOtherMail`, `TestALetterThatWaitsForALongListHasItsStateAndItsPlace`.

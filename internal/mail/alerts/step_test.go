@@ -202,8 +202,13 @@ func TestALetterThatWaitsForALongListHasItsStateAndItsPlace(t *testing.T) {
 	offer := mail.Offer{To: "far", IdempotencyKey: "k", Body: []byte("1"), Deadline: time.Hour}
 	s, _, _ := drafting(t)
 	_ = s.send(&offer)
-	if _, err := s.outbox.Sent(s.Now, s.outbox.IDOf(&offer)); err == mail.ErrNoSuchID {
+	if _, err := s.outbox.Sent(s.Now, s.outbox.IDOf(&offer)); !errors.Is(err, mail.ErrCatchingUp) {
 		t.Error(err)
+	}
+	s.backlogIsShort()
+	s.Wait(time.Minute)
+	if state, err := s.outbox.Sent(s.Now, s.outbox.IDOf(&offer)); err != nil || state.State != mail.Pending {
+		t.Error(state, err)
 	}
 	s, _, _ = drafting(t)
 	_ = s.send(&offer)

@@ -124,6 +124,9 @@ func (o *Outbox) unsure(m *message) bool {
 
 // Sent returns the state of a message.
 func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
+	if o.behindAuthor(id) != "" { // to end its wait would hold up all mail
+		return mail.Outcome{}, errBehindAuthor
+	}
 	m, err := o.findOrWrite(now, id)
 	if err == mail.ErrMayBeLost {
 		o.disown(now, o.lostLetterID(id))
