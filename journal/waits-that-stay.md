@@ -51,6 +51,9 @@ All of a node's friends stop writing as it takes a letter, and the sender cannot
 So today's cursors need the wait, but it is no limit, and stays listed. The last way was not built, as it is not small. A cursor, a stored acknowledgement and the log's Safe level each cover a stretch with no gaps, and all would need holes.
 The warning `one_copy` names the friends, and says to mend a disk or add a friend. `TestTheStatusNamesTheFriendsThatAnEntryWaitsForAndOneIsEnough` shows that it has their names in both known cases, and that one mended disk ends the wait.
 
+A fifth way was tried in code: once a later entry has its receipt, the one that holds it up is struck out and its verdict forgotten, so that its sender repeats it.
+The other sender's letter was then read. But in one of two simulated cases the struck letter failed at its sender, and was not read within 30 s. The cause was not traced. That turns a wait into a failure, so it was not kept.
+
 ## Still open
 
 Nodes on e73af8b or 245135b have no link to this version. They drop every packet of another version, so the new node would have to speak theirs.

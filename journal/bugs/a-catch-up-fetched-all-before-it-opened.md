@@ -38,3 +38,15 @@ So history can still cost half of what it did. In `history_holds_up_a_catch_up`,
 
 Bodies could be bulk too. But only a replay shows which are live, and that comes after the term is agreed. A live body that then failed to come would be a loss with no doubt.
 Bodies also go to friends as patches, which need one seal. Trimming sooner would [copy all live records more often](../packed-history.md). Sending friends blanked batches would make a letter lapse whose outcome is then lost. None was built.
+
+## Tried for KA57: less waste in a quiet log
+
+In the simulator, a node sent 4,000 short letters and then 200 of 10 kB, and lost its disk just before a trim. It fetched at 64 kbit/s.
+
+| Waste that a quiet log may have | Most at the friend | Copied | Closed for |
+|---|---|---|---|
+| Its records' size, and 384 KiB | 344 kB | 2.09 MB | 51 s |
+| A quarter of that size, and 64 KiB | 83 kB | 2.27 MB | 12 s |
+
+The quarter would copy a large unread inbox four times as often, also over radios. With only the constant lowered, to 128 KiB, `TestACatchUpJustAfterABusySpellFetchesLittleHandledMail` opened after 32 s on two seeds.
+That run also had a faulty trial for KA26, and the test passed once that was corrected. So 128 KiB may well do, but it has had no clean run of the long tests, and was not kept.
