@@ -22,3 +22,8 @@ That is the limit *A lost place*: a dead sector and a slow one look the same whe
 
 **Cost.** A dead sector keeps its segment's room. A mended one costs an internal restart, and room for a second copy of its records. An erasure overwrites the rest of a kept segment in place, and reaches the unread records once they are back.
 On a disk with no free inode the note cannot be made, and a trim and a restart then still remove the segment.
+
+## The owner's trim hid a friend's copies that were back
+
+A tester found this with `friends_reread_copies_are_dropped_after_a_trim`. The keeper applied its owner's floor to the batches that the store had appended, and so never listed them.
+A batch after the last label now lowers the floor, as one that the owner sends does. Test: `TestABatchThatIsReadAgainIsListedThoughItsOwnerHasTrimmed`.

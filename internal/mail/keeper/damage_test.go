@@ -91,3 +91,12 @@ func TestUnknownVerbsAndFieldsAreSkipped(t *testing.T) {
 	v.tell(batch(1, 1)).sync()
 	d.ask().want(9, run(1, 1))
 }
+
+func TestABatchThatIsReadAgainIsListedThoughItsOwnerHasTrimmed(t *testing.T) {
+	d, late := (&desk{T: t}).boot(0), batch(1, 1)
+	d.ask().tell(batch(3, 3), Message{Verb: Drop, Floor: run(3, 3).Mark}).sync()
+	log := d.Logs()[0]
+	d.Memory.Commit(log, disk.Write{Append: [][]byte{late.Encode()}})
+	d.Memory.Complete(log)
+	d.boot(0).ask().want(3, run(1, 1), run(3, 3))
+}
