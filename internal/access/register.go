@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
@@ -168,8 +169,9 @@ func (r *Register) turnsAt(place string, e entry) uint32 {
 	switch highest := r.entries[counter].turns; {
 	case !r.loaded || !r.learnt || e.revoked():
 		return e.turns
-	case e.turns == 0:
-		e.turns = highest + 2
+	case e.turns == 0: // the date puts it above those that the log lacks for now
+		seconds := time.Now().Unix() - time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+		e.turns = max(highest+2, 2*uint32(min(max(0, seconds), 1<<30)))
 	case e.turns < highest:
 		return e.turns | 1
 	}

@@ -134,3 +134,16 @@ func TestARenewalShutsOutALinkThatItsFolderNeverHad(t *testing.T) {
 		t.Error(r.Text())
 	}
 }
+
+func TestARenewalOutranksEarlierOnesThatTurnUpLate(t *testing.T) {
+	var earlier, r Register
+	for pass, r := range map[Pass]*Register{1: &earlier, 2: &r} {
+		r.See(map[Pass]string{pass: OfPerson + "ana"}, func(string) bool { return false })
+		r.Learn(nil)
+	}
+	earlier.Load("1 8 person-ana\n")
+	r.Load("")
+	if r.Learn(earlier.Missing(nil)); r.Revoked(2) {
+		t.Error(r.Text())
+	}
+}

@@ -42,3 +42,10 @@
 - **Fix.** The register numbers each person's links, and only the highest is in force.
 - **Test.** `TestARenewalShutsOutALinkThatItsFolderNeverHad`.
 - **Cost.** Two small notes for each person.
+
+## Two bugs of those two fixes
+
+A tester found both, and the scripts are their tests.
+
+- `renewed_link_loses_to_the_one_it_replaced`. A renewal took its number from a log that lacked two earlier ones, which outranked it once a friend brought them back. The number is now at least the date: `TestARenewalOutranksEarlierOnesThatTurnUpLate`. A node with no date, or a clock that was set back, can still void the new link, and it must then be renewed again.
+- `backup_after_a_revoke_revives_an_old_token`. The revocation began the register, so a backup passed for one from after the upgrade. It now does so only once the log has ruled on the folder's passes.

@@ -66,7 +66,7 @@ func NewBackup(dir string) (Backup, error) {
 		if err != nil {
 			return err
 		}
-		b.Name, b.Friends, b.Registered = s.name, len(s.friends), hasRegister(dir)
+		b.Name, b.Friends, b.Registered = s.name, len(s.friends), registerKnowsAll(dir)
 		for _, name := range backupFiles {
 			text, err := ReadText(filepath.Join(dir, name))
 			if err == nil {

@@ -106,6 +106,12 @@ func hasRegister(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// registerKnowsAll is false while the log has yet to rule on passes from before the upgrade.
+func registerKnowsAll(dir string) bool {
+	text, _ := Register(dir).read() // a failure must not prevent a backup
+	return hasRegister(dir) && !strings.Contains(string(text), " "+access.RestoredEarly+"\n")
+}
+
 // notePasses tells the register of those in the files that a restore writes. It needs the lock of an edit.
 func (b Backup) notePasses(dir string, files []string) error {
 	var passes []access.Pass
