@@ -65,7 +65,11 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 func (b *Book) restoreFirst() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if keys, err := b.noteKeys(); err == nil && b.ready() == nil && b.kept {
+	keys, err := b.noteKeys()
+	if !b.kept && slices.ContainsFunc(keys, func(key mail.NoteKey) bool { return !isErasure(key) }) { // the file went with a disk
+		err = b.begin()
+	}
+	if err == nil && b.ready() == nil && b.kept {
 		if _, err := b.restore(keys, true); err == nil {
 			return b.awaited
 		}
