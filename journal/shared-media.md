@@ -20,7 +20,7 @@ A node's links take turns to repeat a dial or a ping (`link/upkeep.go`). The gap
 
 First tries never wait, nor do those of a link that falls silent while others are answered promptly. So without such a queue, a dead link is found as soon as before. Calls get a quarter of the allowance.
 The queue that all links have met is also remembered, with a half-life of 30 s. It stretches heartbeats up to three times, a silent link is given up as much as 10 s later, and a link's length moves only by more than four times it.
-Otherwise lengths follow the queue, and their adverts make the next one.
+Otherwise lengths follow the queue, and their adverts make the next one. A length may [fall sooner](bugs/ka60-lengths-fell-minutes-late.md).
 A queue of over 0.6 s shrinks the links' shared window whatever else explains it, and a node that is congested answers each dial once, not three times.
 
 ## What each part gains

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"testing"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/long"
 )
 
 func TestSharedChannelsFallQuietAfterTheFaults(t *testing.T) {
-	knownissue.Expect(t, "Control traffic can stay high on shared channels")
+	long.Test(t)
+	t.Parallel()
 	for _, seed := range []uint64{830008, 830017, 830022} {
 		p := NewPlan(seed, 60)
 		p.Media = true

@@ -39,6 +39,7 @@ type upkeep struct {
 	quietSince           time.Duration // the first of them
 	clearAt              time.Duration // when it last had no reason to suspect a jam
 	crowd                Fading
+	queuedAt             time.Duration // when all links last met a queue
 	dialHeardAt, dialGap time.Duration // the latest dial of any friend, and the mean time between them
 }
 
@@ -67,6 +68,15 @@ func (u *upkeep) crowdAt(now time.Duration) time.Duration {
 // queue is the one that they meet now.
 func (u *upkeep) queue(now time.Duration) time.Duration {
 	return Fading{max(0, u.waits.least()-uplinkQueue), u.answeredAt}.Left(now, lagHalfLife)
+}
+
+// lengthSlack is the change of a link's delay that is not worth its adverts. A fall waits only until the queue has been gone
+// for one half-life. Links that began in it have taken it for their delay, and would otherwise move the fields for minutes.
+func (u *upkeep) lengthSlack(now time.Duration, falls bool) time.Duration {
+	if falls && now-u.queuedAt > crowdHalfLife {
+		return 0
+	}
+	return lengthPerCrowd * u.crowdAt(now)
 }
 
 // gapNow goes by whole round trips as well as by waits, since a link that begins in a queue takes that for its delay.
@@ -137,6 +147,7 @@ func (l *Link) echoed(now, roundTrip time.Duration) {
 	u.answeredAt, u.quiet = now, false
 	if queue := u.waits.least() - uplinkQueue; queue > 0 {
 		u.crowd.raise(now, min(queue, longestCrowd), crowdHalfLife)
+		u.queuedAt = now
 	}
 	l.set.pace(now)
 }
