@@ -4,12 +4,10 @@
 
 **Cause.** A friend's clock counted as read at any time since the session began. That included the time in which the friend had no link and was not asked. A catch-up does ask all the while, and kept the vague reading.
 
-**Both are open,** and both seeds are expected to fail. Each has a fix that makes it pass:
+**Fix.** A reading counts from when the question first left. A catch-up that is still asking asks once more if a friend that stayed on took over 5 s longer than its link explains.
 
-| Seed | Fix | Seed of `TestAgesAreRightOnSharedMedia` that then fails |
-|---|---|---|
-| 1280200949 | A reading counts from when the question first left. | 830027 |
-| 1280201238 | A catch-up asks once more if a friend that stayed on took over 5 s longer than its link explains. | 830004 |
+**Tests.** Both seeds are in `TestSeedsOfEachAimThatOnceFailed`.
 
-Those failures are loud links, which is the open issue of control traffic on shared channels. Small changes of timing have moved it between seeds before. In 830004 the links were quiet 100 s later.
-So the fixes wait for that one. The second was on main from 07ef3959, and was taken out.
+**Cost.** Such a catch-up waits for one more answer from that friend.
+
+**Held back.** Each fix at first made a pinned survey seed end with loud links, which was [another bug](ka60-lengths-fell-minutes-late.md).

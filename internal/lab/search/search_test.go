@@ -157,6 +157,8 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a cancelled letter comes back without a body": NewTrial(38526, AtMail),
 		"a second catch-up makes an era look young":    NewTrial(1995002896, AtAll),
 		"a backlog ends an era":                        NewTrial(1280200394, AtAll),
+		"a late friend times a restart vaguely":        NewTrial(1280200949, AtAll),
+		"a late friend times a catch-up vaguely":       NewTrial(1280201238, AtAll),
 		"a misled node finds it out":                   NewTrial(7021321, AtAll),
 		"a friend must dial a node on an image":        NewTrial(7000603, AtHistory),
 		"a round trip spans a pause":                   NewTrial(16224, AtMail),

@@ -46,6 +46,11 @@ func (c *clocks) noteReading(from identity.Name, r Reading) {
 	}
 }
 
+// readVaguely reports whether an answer that comes now is too late to say when the friend's clock was read.
+func (f *friend) readVaguely(now time.Duration) bool {
+	return now-f.leftAt > 5*time.Second+2*f.transit(rereadSize) && !f.thin()
+}
+
 // Time says that an age or a deadline begins now.
 func (fs *Friends) Time(now time.Duration) {
 	if now >= fs.timedAt+time.Second {

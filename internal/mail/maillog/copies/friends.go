@@ -220,7 +220,7 @@ func (fs *Friends) noteAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	fs.stayedOn, fs.lostCopy = fs.stayedOn || !f.met && m.Steady, fs.lostCopy || m.AdmitsLoss()
 	fs.heard, f.met, f.answered, f.dropped, f.probe = true, true, true, false, true
 	fs.topTerm, f.seenOff = max(fs.topTerm, m.Term), false
-	fs.noteReading(f.name, Reading{m.Life, m.Clock, f.askedAt, now})
+	fs.noteReading(f.name, Reading{m.Life, m.Clock, max(f.askedAt, f.leftAt), now})
 	fs.refilled = fs.refilled || m.Whole
 	f.State, f.highest, f.whole, f.leaf, f.life, f.metIn = m.State, m.Highest, m.Whole, m.Leaf, m.Life, m.Life
 	f.unsteady, f.fills, f.stages = !m.Steady || !f.writable(), m.Fills, m.Stages

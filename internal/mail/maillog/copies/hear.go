@@ -90,6 +90,7 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		g.friends.renew(now, f)
 		return
 	}
+	vague := !f.met && m.Steady && f.readVaguely(now)
 	g.friends.noteAnswer(now, f, m)
 	if c := g.catchUp; c != nil {
 		g.noteParting(f, m)
@@ -99,6 +100,9 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 			g.chooseAgain(now)
 		} else if c.stage == asking && (!f.caller || g.state.Began(local.Restored)) { // else its list may name friends that are long gone
 			g.friends.askListed(now, c, m.Friends, m.Highest)
+		}
+		if vague && c.stage == asking { // it is not asked through the mesh once the log is open
+			g.friends.renew(now, f)
 		}
 		return
 	}

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 type session struct {
 	question uint64
 	askedAt  time.Duration
+	leftAt   time.Duration // when the question first did, or 0; a friend with no link is not always asked
 	token    uint32
 	greeted  bool // the token has come
 	answered bool // and the whole answer
@@ -237,7 +239,7 @@ func (f *friend) retry(now time.Duration, linkBusy bool) (unanswered bool) {
 // nextFrame returns one that is due, if any.
 func (f *friend) nextFrame(now time.Duration, life uint32) (frame keeper.Frame, class post.Class, due bool) {
 	if f.ask {
-		f.ask = false
+		f.ask, f.leftAt = false, cmp.Or(f.leftAt, max(now, 1))
 		return keeper.Frame{Kind: keeper.Ask, Question: f.question, Life: life, Format: keeper.Format}, post.Upkeep, true
 	}
 	if f.askRoomAt() <= now {
