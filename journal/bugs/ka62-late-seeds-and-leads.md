@@ -11,7 +11,7 @@ All figures are from the simulator, one run each. No code was changed for these.
 | 995001840, 995001968, 1280202195 | A failed letter lies unread behind a large backlog. It settles only when it is read, or its disk is lost. | Unread mail is not called delivered while no friend has room for it |
 | 995001356, 1280200410 | A link loses half its packets. The second shrinks to one letter of 64 KiB and no fault, and takes 43 s. | Large letters on slow links |
 | 995001606 | A backlog crosses a fitful link of 14 kbit/s. | Mail across a slow or flooded link |
-| 995000585 | A wiped sender gives up both friends, and its letter ends `unknown`. The judge meets the limit of lost history, and still calls it late. | None |
+| 995000585 | A wiped sender gives up both friends, and its letter ends `unknown`. The judge meets the limit of lost history, and still calls it late. | [Traced since](two-late-seeds-after-lost-disks.md) |
 | 995001842 | An age is 23 s short. It passes at cccbbb41. | |
 | 1280200316 | It passes. | |
 
@@ -31,3 +31,4 @@ That news probably moves the delays, and so the distances, again.
 
 A gain that grows by 3 nepers with each swap of the last few minutes left 1 of the 28 seeds from 830000 loud, in place of 3. With one more free swap, 3 stayed loud.
 It was not kept: the evidence is thin, and it would change the timing of every storm.
+The swaps turned out to be [a symptom](ka60-lengths-fell-minutes-late.md).

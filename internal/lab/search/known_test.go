@@ -74,8 +74,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail across a slow or flooded link can be over 30 s late", 931000342, AtLimits},
 		{"A message's state can be unavailable for some seconds after a restart", 77201398, AtAlerts},
 		{"Mail can be unknown though it left after every loss", 980007473, AtAll},
-		{"Mail can be unknown though it never left", 1280201238, AtAll},
-		{"A restart with a wrong clock can falsify ages", 1280200949, AtAll},
 		{"A carried message can be unknown though neither end lost a disk", 77001023, AtCouriers},
 		{"A carried message can be unknown though neither end lost a disk", 77001675, AtCouriers},
 		{"A carried message can be unknown though neither end lost a disk", 931000034, AtCouriers},
@@ -86,6 +84,8 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail waits if all of a node's friends stop writing just as it takes a letter", 616000289, AtDisks},
 		{"Unread mail is not called delivered while no friend has room for it", 616000181, AtDisks},
 		{"Mail is late over a link whose round trip takes seconds", 5200836, AtAll},
+		{"Mail at a friend that was given up waits for the other friends", 995000585, AtAll},
+		{"Large letters on slow links can be over 30 s late", 1391378, AtAll},
 		{"Large letters on slow links can be over 30 s late", 5200268, AtAll},
 		{"Large letters on slow links can be over 30 s late", 5200968, AtAll},
 	} {
