@@ -1,7 +1,7 @@
 # A second reading of the fixes since 16e583e6
 
 A reader (a model) that wrote none of them read each hunk that took a line out of a test, judge, model or script, and tried to refute each new limit.
-It changed no product code and no judge. Where an entry in `bugs/` disagrees with this one, this one is later. Figures are from the simulator, and refutations are reasoned.
+It read up to 163c6d14, and changed no product code and no judge. Where an entry in `bugs/` disagrees with this one, this one is later. Figures are from the simulator, and refutations are reasoned.
 
 ## Changed tests
 
@@ -20,6 +20,8 @@ It changed no product code and no judge. Where an entry in `bugs/` disagrees wit
 | A price went from 16 to 13 nepers, so that survey seed 90 passes. | The test is unchanged, but that is tuning to a seed. Its pass shows little. | The seed with other dice is an expected failure. |
 | The gaps of a roster, a crowd, a long line, a lossy link's backlog, WebSocket behind a proxy | As strict or stricter, by reading. | Unchanged. |
 | `erasure_after_a_catch_up_is_undone` repeats its call. Notes that no friend has are looked at after an hour. | Their verdicts are as strict. Both allow a new wait, which the manual states. | Unchanged. |
+| The server of `forward_sends_a_withdrawn_bulletin` first answers 503. | As strict. On real processes from before their fixes, this and the two other changed scripts still fail by their verdicts. | Unchanged. |
+| Two seeds of late clocks, quiet channels, states behind a long list, the outbox's fuzzer | As strict or stricter, by reading. | Unchanged. |
 
 ## Claims that fell
 
@@ -43,7 +45,9 @@ Each is a known issue, with a test that is expected to fail.
 Two more losses had no entry among the known issues.
 
 - A long read error on a disk with no free inode. Its fixer had reasoned that.
-- **One of two friends that were given up returns.** Seed 995000585 looked only late, but a friend with the letter had been back for 31 s. `putsOff` fetches nothing while another friend is away, and a trim then erases the copy. Unread mail that was `delivered` was lost so. 16e583e6 has the same wait.
+- **One of two friends that were given up returns.** Seed 995000585 looked only late, but a friend with the letter had been back for 31 s. `putsOff` fetches nothing while another friend is away, and a trim then erases the copy. Unread mail that was `delivered` was lost so. 16e583e6 has the same wait. The loss has [since been narrowed](bugs/a-trim-erased-what-was-put-off.md).
+
+Nor was it listed that a renewed link can be voided under a wrong clock. It is now.
 
 ## Claims that stand
 
@@ -57,6 +61,7 @@ Two more losses had no entry among the known issues.
 | Mail fails before a witness is heard. A witness may be 2% out. | A wait misses the deadline. | Right. |
 | Four pairs for a name that has passed on | A first letter knows nothing of the name, and friends' dates can be wrong alike. To refuse fails all such mail for a week, with no fault. | Right, but close for a sender on 9ca07a8, where one stopped clock gives a letter to the wrong holder. The manual now says that the early failure needs no wrong clock. |
 | After a blackout each node times a bulletin itself. | A vote fails where most clocks stand still. | Right, and it is 9ca07a8's. |
+| Only its lender corrects a guess that has ended a bulletin. | Any other lower guess may be a stopped clock's. | Right, as in the row above. |
 | KL28, KL31, two losses 8 s apart | Nothing new. | Right. |
 
 No breach was found in KL16, KL17, KJ3, KJ9, KA49, KA67, KA78, KC10, the owner's counts, another person's cursor, or an offer that outlasts its token. The first two stay listed, as the manual is stricter than 9ca07a8's.

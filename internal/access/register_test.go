@@ -3,6 +3,7 @@ package access
 import (
 	"testing"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -135,13 +136,20 @@ func TestARenewalShutsOutALinkThatItsFolderNeverHad(t *testing.T) {
 	}
 }
 
-func TestARenewalOutranksEarlierOnesThatTurnUpLate(t *testing.T) {
+func TestARenewalOutranksEarlierOnesThatTurnUpLate(t *testing.T) { renewalOutranks(t, "8") }
+
+func TestARenewalOutranksOneThatIsDatedAheadOfItsClock(t *testing.T) {
+	knownissue.Expect(t, "A person's new link can be voided by an older one")
+	renewalOutranks(t, "2000000000")
+}
+
+func renewalOutranks(t *testing.T, number string) {
 	var earlier, r Register
 	for pass, r := range map[Pass]*Register{1: &earlier, 2: &r} {
 		r.See(map[Pass]string{pass: OfPerson + "ana"}, func(string) bool { return false })
 		r.Learn(nil)
 	}
-	earlier.Load("1 8 person-ana\n")
+	earlier.Load("1 " + number + " person-ana\n")
 	r.Load("")
 	if r.Learn(earlier.Missing(nil)); r.Revoked(2) {
 		t.Error(r.Text())
