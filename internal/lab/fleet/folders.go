@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/host/folder"
@@ -78,27 +79,22 @@ func (f *fleet) makeParent() (parent string, err error) {
 	return parent, nil
 }
 
-// syncRoot syncs the whole file system. It is for a time when no node has run, or it would do a node's syncs for it.
-func (f *fleet) syncRoot() error {
-	root, err := os.Open(f.root)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(root.Fd()))), root.Close())
-}
-
-// syncTree makes a folder that the lab has written survive a power cut.
+// syncTree makes a folder that the lab has written survive a power cut. A sync of the whole file system would wait for
+// all that other programs have written.
 func syncTree(dir string) error {
-	return errors.Join(filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(atOnce)
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
 		file, err := os.Open(path)
-		if err != nil {
-			return err
+		if err == nil {
+			syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
 		}
-		return errors.Join(file.Sync(), file.Close())
-	}), folder.SyncDir(filepath.Dir(dir)))
+		return err
+	})
+	return errors.Join(err, syncs.Wait(), folder.SyncDir(filepath.Dir(dir)))
 }
 
 func (f *fleet) removeAtExit(paths ...string) error {

@@ -72,8 +72,8 @@ func (r *run) startShare(ctx context.Context) error {
 	if err == nil {
 		err = r.prepare(ctx, r.past.relayPort)
 	}
-	if err == nil && first {
-		err = r.syncRoot()
+	if err == nil && first { // once a node has run, this would do its syncs for it
+		err = syncTree(r.root)
 	}
 	if err != nil {
 		return err
