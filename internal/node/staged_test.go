@@ -127,3 +127,20 @@ func TestShortMailPassesALargeNote(t *testing.T) {
 		})
 	}
 }
+
+func TestShortMailPassesTwoLargeNotes(t *testing.T) {
+	net, photo := slowHome(t, 1, false)
+	var results []error
+	for key := range mail.NoteKey(2) {
+		net.Do("home", func(n *node.Node, now time.Duration) {
+			n.ChangeNotes(now, nil, []mail.Note{{Key: 1<<62 + key, Data: photo.Body}}, func(err error) { results = append(results, err) })
+		})
+	}
+	for range 16 {
+		deliver(t, net, "hub", "home", 20*time.Second)
+		net.Run(10 * time.Second)
+	}
+	if len(results) != 2 || errors.Join(results...) != nil {
+		t.Error(results)
+	}
+}

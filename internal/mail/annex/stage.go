@@ -22,10 +22,10 @@ type stagedChange struct {
 	stages []*copies.Stage // for each of its records
 }
 
-// stage takes such a change, unless one is waiting or it has other notes than the page's.
+// stage takes such a change, unless it has other notes than the page's.
 func (a *Annex) stage(now time.Duration, c *stagedChange) bool {
 	special := func(n mail.Note) bool { return n.Key.Pinned() || n.Key.Lasting() || n.Key.Class() == mail.TallyNotes }
-	if a.staged != nil || slices.ContainsFunc(c.add, special) {
+	if slices.ContainsFunc(c.add, special) {
 		return false
 	}
 	c.large = slices.IndexFunc(c.add, func(n mail.Note) bool {
@@ -33,6 +33,10 @@ func (a *Annex) stage(now time.Duration, c *stagedChange) bool {
 	})
 	if c.large < 0 {
 		return false
+	}
+	if a.staged != nil {
+		a.inLine = append(a.inLine, c)
+		return true
 	}
 	for _, data := range recordsOf(c.add[c.large]) {
 		c.stages = append(c.stages, a.log.Copier.Stage(data, stagedPiece))
@@ -53,15 +57,21 @@ func (a *Annex) AdvanceStaged(now time.Duration) {
 	if ready {
 		a.staged = nil
 		a.change(now, c)
+		for ; a.staged == nil && len(a.inLine) > 0; a.Change(now, c.drop, c.add, c.done) {
+			c, a.inLine = a.inLine[0], slices.Clone(a.inLine[1:])
+		}
 	}
 }
 
-// Interrupt gives that change up. It comes with each erasure, which may cover a note that it has not seen.
+// Interrupt gives those changes up. It comes with each erasure, which may cover a note that it has not seen.
 func (a *Annex) Interrupt() {
 	if c := a.staged; c != nil {
-		a.staged = nil
+		all := append(a.inLine, c)
+		a.staged, a.inLine = nil, nil
 		a.unstage(c.stages)
-		c.done(mail.ErrInDoubt)
+		for _, c := range all {
+			c.done(mail.ErrInDoubt)
+		}
 	}
 }
 
