@@ -212,3 +212,24 @@ func TestOffersAreTakenBesideAUsedUpRadioWithALongWayRound(t *testing.T) {
 	net.Run(30 * time.Second)
 	deliver(t, net, "home", "east", 30*time.Second)
 }
+
+func TestALetterCrossesASlowWayRoundAUsedUpRadioOnce(t *testing.T) {
+	body := make([]byte, 12_000)
+	rand.NewChaCha8([32]byte{}).Read(body)
+	for _, kbitPerS := range []float64{2.4, 9.6} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(kbitPerS, seed), func(t *testing.T) {
+				net := bridged(t, seed, cable("home", "hub", 5*ms, 1000), cable("hub", "clinic", 300*ms, kbitPerS))
+				net.Run(2 * time.Minute)
+				net.Send("west", mail.Offer{To: "east", Body: body, Deadline: time.Hour})
+				arrive(t, net, 150*time.Second, 1, "east")
+				net.Run(30 * time.Second)
+				before := net.Counters("hub", "clinic").OtherBytes
+				net.Run(2 * time.Minute)
+				if sent := net.Counters("hub", "clinic").OtherBytes - before; sent > 3000 {
+					t.Errorf("the slow link carried %d bytes after the letter had arrived", sent)
+				}
+			})
+		}
+	}
+}

@@ -23,4 +23,6 @@ A weaker cable moves every field behind it, and those adverts need the airtime.
 
 **Open.** Where the way round is longer than the radio, those pieces keep ordinary offers for that way refused until they have crossed. To ignore the radio's load would accept mail without bound where it is the only way.
 
+**Tried:** to leave bodies that have sent a scout out of that load. Offers were taken, but the test still failed. Where the radio is the only way, scouts leave too, for dead ends: in 10 minutes 48 texts were not refused and 8 arrived, against 36 and 10.
+
 **Tests:** `TestMailGoesRoundARadioWhoseAirtimeIsUsedUp`. `TestOffersAreTakenBesideAUsedUpRadioWithALongWayRound` is expected to fail.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,10 @@ const (
 	// A scout goes downhill only by a link that has fewer packets waiting, and needs less time for it.
 	scoutQueue   = 4
 	scoutAirtime = 100 * time.Millisecond
+
+	// A slower link, or one with a limit on airtime, takes the same scout once in this time. It remembers this many.
+	scoutMemory = 10 * time.Minute
+	mostScouts  = 1024
 )
 
 func (p *Packet) isScout() bool { return len(p.deadEnds) > 0 }
@@ -44,11 +49,53 @@ func (r *Relay) waitFor(now time.Duration, doubtful int, p *Packet) {
 		return
 	}
 	scout := p.scoutFrom(r.id)
+	if l.UsedUp() {
+		scout.EndsAt = p.EndsAt
+	}
 	if slot := r.hopAsScout(scout); slot >= 0 && r.takeCustody(now, scout) {
 		p.scouted, scout.since = true, now
 		r.Detours++
-		r.enqueue(now, slot, scout)
+		r.forwardScout(now, slot, scout)
 	}
+}
+
+// A scoutKey is the same for the scouts that one body sends from one node.
+type scoutKey struct {
+	quote  uint32
+	origin uint16
+}
+
+func (p *Packet) scoutKey() scoutKey { return scoutKey{p.Quote(), p.deadEnds[0]} }
+
+// forwardScout queues a scout for the link in a slot, or drops it.
+func (r *Relay) forwardScout(now time.Duration, slot int, p *Packet) {
+	if p.came != 0 { // it has not crossed the link that it was queued for
+		for i := range r.ports {
+			delete(r.ports[i].scouts, p.scoutKey())
+		}
+	}
+	if slot >= 0 && r.takesScout(now, slot, p) {
+		r.enqueue(now, slot, p)
+	} else {
+		r.endCustody(p)
+	}
+}
+
+// takesScout keeps a body's repeated scouts from filling a radio, since the body cannot know that one has arrived.
+func (r *Relay) takesScout(now time.Duration, slot int, p *Packet) bool {
+	l, port := r.Links.At(slot), &r.ports[slot]
+	if p.Kind != Body || l.Airtime(p.wireSize()) < scoutAirtime && l.Address().Transport().Airtime == 0 {
+		return true
+	}
+	maps.DeleteFunc(port.scouts, func(_ scoutKey, at time.Duration) bool { return now-at >= scoutMemory })
+	if _, taken := port.scouts[p.scoutKey()]; taken || len(port.scouts) >= mostScouts {
+		return false
+	}
+	if port.scouts == nil {
+		port.scouts = map[scoutKey]time.Duration{}
+	}
+	port.scouts[p.scoutKey()] = now
+	return true
 }
 
 // hopAsScout is nextHop for a scout, which is dropped if that is -1.
