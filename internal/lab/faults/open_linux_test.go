@@ -12,6 +12,9 @@ var open = map[string][]string{
 		"blackout_makes_an_old_loss_look_new",
 		"upgrade_old_friend_makes_waiting_mail_unknown",
 	},
+	"Offers can be refused beside a radio whose airtime is used up": {
+		"used_up_spare_radio_keeps_its_link_from_the_fibre",
+	},
 	"Freed mail can slow a catch-up": {
 		"history_holds_up_a_catch_up",
 	},
