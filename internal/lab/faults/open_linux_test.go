@@ -15,6 +15,9 @@ var open = map[string][]string{
 	"Offers can be refused beside a radio whose airtime is used up": {
 		"used_up_spare_radio_keeps_its_link_from_the_fibre",
 	},
+	"A jump of the clock can outlast a friend's return": {
+		"trim_in_a_run_alone_voids_the_witness",
+	},
 	"Freed mail can slow a catch-up": {
 		"history_holds_up_a_catch_up",
 	},

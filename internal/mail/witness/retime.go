@@ -13,7 +13,7 @@ import (
 // brings back the mail of a lost disk. It still knows how old the mail of the boot is that noted its clock.
 
 const (
-	kindRetiming = kindNote + 1 // the note's mark, and how much older and younger
+	kindRetiming = kindNote + 1 // the note's mark, how much older and younger, and perhaps the mark that it spares
 	maxRetimings = 256
 	retimingCost = 32 + maillog.RecordOverhead
 )
@@ -25,7 +25,9 @@ func (c *Clocks) Retimings() []maillog.Retiming { return c.retimings }
 func (c *Clocks) replayRetiming(record maillog.Record) {
 	in := wire.NewReader(record.Data[1:])
 	r := maillog.Retiming{At: record.Mark, Of: mark.Read(in, mark.Mark{}), By: wire.Millis(in)}
-	r.By -= wire.Millis(in)
+	if r.By -= wire.Millis(in); in.Len() > 0 {
+		r.Spares = mark.Read(in, mark.Mark{})
+	}
 	switch i := c.retimingOf(r.Of); {
 	case in.Err() != nil:
 	case i < 0:
@@ -51,16 +53,30 @@ func (c *Clocks) Retime(now time.Duration) []maillog.Retiming {
 	}
 	for i, n := range slices.Backward(c.notes) {
 		by := c.mistimed(now, n)
-		if by.Abs() <= slack || c.compared(n, c.notes[i+1:]) || len(c.retimings) >= maxRetimings {
+		if by.Abs() <= slack || c.compared(n, c.notes[i+1:], by) || len(c.retimings) >= maxRetimings {
 			continue
 		}
 		if !c.log.Room(maillog.Small, 0) {
 			return c.retimings[had:]
 		}
-		c.replayRetiming(c.log.AppendLazily(now, wire.AppendMillis(wire.AppendMillis(n.mark.Append([]byte{kindRetiming}, mark.Mark{}), by), -by)))
+		data := wire.AppendMillis(wire.AppendMillis(n.mark.Append([]byte{kindRetiming}, mark.Mark{}), by), -by)
+		if spares := c.correctedAcross(n); spares != (mark.Mark{}) {
+			data = spares.Append(data, mark.Mark{})
+		}
+		c.replayRetiming(c.log.AppendLazily(now, data))
 	}
 	c.heard = heard
 	return c.retimings[had:]
+}
+
+// correctedAcross returns the latest earlier note that was retimed after a note's boot had ended. Its witness has timed the same outage.
+func (c *Clocks) correctedAcross(n *note) (latest mark.Mark) {
+	for _, r := range c.retimings {
+		if latest.Less(r.Of) && r.Of.Less(n.mark) && n.mark.Less(r.At) && r.At.Boot != n.mark.Boot {
+			latest = r.Of
+		}
+	}
+	return latest
 }
 
 // mistimed is how much older a note is than the log takes it to be, if every friend that has stayed on disagrees.
@@ -78,9 +94,11 @@ func (c *Clocks) mistimed(now time.Duration, n *note) time.Duration {
 }
 
 // compared reports whether a witness has had its say on a note. It has if the log had that when it took a later one from the same friend.
-func (c *Clocks) compared(n *note, later []*note) bool {
+// Once that friend is gone, another may still add time, which even one that has slept has surely counted.
+func (c *Clocks) compared(n *note, later []*note, by time.Duration) bool {
 	shared := func(a reading) bool {
-		return slices.ContainsFunc(n.readings, func(b reading) bool { return a.life == b.life })
+		return slices.ContainsFunc(n.readings, func(b reading) bool { return a.life == b.life }) &&
+			(by < 0 || slices.ContainsFunc(c.log.Readings(), func(b maillog.Reading) bool { return a.life == b.Life }))
 	}
 	return c.log.Fresh(n.mark) || c.retimingOf(n.mark) >= 0 ||
 		slices.ContainsFunc(later, func(o *note) bool {
