@@ -173,27 +173,85 @@ func TestACatchUpLeavesNoTrimForLaterThatVoidsAnotherFriendsCopy(t *testing.T) {
 	w.getsNotes(10)
 }
 
-func TestAFullDiskIsFreedThoughNotesAreOutOfReach(t *testing.T) { trimsWithoutItsNotes(t) }
-
 func TestNotesThatAFriendStillHasOutlastATrimForRoom(t *testing.T) {
+	for name, meanwhile := range map[string]func(w *towns){
+		"a long wait": func(w *towns) { w.Run(2 * time.Hour) },
+		"power cut":   func(w *towns) { w.CutPower("home"); w.Start("home"); w.Run(resumption) },
+		"less room":   func(w *towns) { w.Disk("home").SetFree(2300 << 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := fillsUpWithoutItsNotes(t)
+			meanwhile(w)
+			w.waitsForRoomFrom("h2")
+			w.Start("h2")
+			w.takesMailAgain()
+			w.Run(30 * time.Minute) // for the second copies
+			w.getsNotes(manyNotes)
+		})
+	}
+}
+
+func TestAFullDiskIsFreedOnceTheFriendWithItsNotesIsGone(t *testing.T) {
+	for name, end := range map[string]func(w *towns){
+		"removed":   func(w *towns) { w.Remove("home", "h2") },
+		"lost disk": func(w *towns) { w.Wipe("h2"); w.Start("h2") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := fillsUpWithoutItsNotes(t)
+			end(w)
+			w.takesMailAgain()
+		})
+	}
+}
+
+func TestNotesOutlastAFriendsDiskThatIsMissingForLong(t *testing.T) {
 	knownissue.Expect(t, "What a catch-up leaves for later can be lost")
-	w := trimsWithoutItsNotes(t)
-	w.Disk("home").SetFree(1 << 30)
-	w.Start("h2")
-	w.Run(10 * time.Minute)
+	w := opensWithoutItsNotes(t, 1)
+	w.mountLate("h1", func() { w.Run(2 * time.Hour) })
 	w.getsNotes(manyNotes)
 }
 
-func trimsWithoutItsNotes(t *testing.T) *towns {
+func TestNotesWaitForRoomThatSomethingElseHasTaken(t *testing.T) {
+	w := fillsUpWithoutItsNotes(t)
+	w.Disk("home").SetFree(0)
+	w.Start("h2")
+	w.Run(10 * time.Minute)
+	w.Disk("home").SetFree(3 << 20)
+	w.takesMailAgain()
+	w.Run(30 * time.Minute)
+	w.getsNotes(manyNotes)
+}
+
+// fillsUpWithoutItsNotes has home take mail until it has no room, while the only friend that has them is off.
+func fillsUpWithoutItsNotes(t *testing.T) *towns {
 	w := opensWithoutItsNotes(t, 2)
 	w.Kill("h2")
 	w.restart("h1", w.Wipe)
 	w.IgnoreInbox("clinic", false)
-	w.Disk("home").SetFree(3 << 19)
-	for _, label := range labels("m", 1, 50) {
-		w.become(resumption, "delivered", w.write(20_000, label)...)
+	w.Disk("home").SetFree(3 << 20)
+	for i := 0; i < 200 && !w.Node("home").Status().Mail.DiskFull; i++ {
+		w.become(resumption, "delivered", w.write(20_000, fmt.Sprint("m", i))...)
 	}
+	w.waitsForRoomFrom("h2")
 	return w
+}
+
+func (w *towns) waitsForRoomFrom(friends ...identity.Name) {
+	w.t.Helper()
+	if s := w.Node("home").Status().Mail; !s.DiskFull || !slices.Equal(s.Sought, friends) {
+		w.t.Fatalf("it says %+v", s)
+	}
+}
+
+// takesMailAgain sends more than the disk holds, each as soon as there is room. The notes take minutes to cross a link.
+func (w *towns) takesMailAgain() {
+	w.t.Helper()
+	for _, label := range labels("n", 1, 170) {
+		w.within(5*time.Minute, "home to have room", func() bool { return !w.Node("home").Status().Mail.DiskFull })
+		w.become(2*resumption, "delivered", w.write(20_000, label)...)
+	}
 }
 
 func TestFreedMailHoldsUpNoCatchUp(t *testing.T) {

@@ -94,6 +94,17 @@ func Padded(data []byte) []byte {
 	return data
 }
 
+// Lacking is the size of the bulk that a body's stubs stand for.
+func (b *Batch) Lacking(body []byte) (size int) {
+	for record := range b.Records(body) {
+		if record.Data[0] == KindStub {
+			lacks, _ := parseStub(record.Data)
+			size += lacks
+		}
+	}
+	return size
+}
+
 // IsOutline reports whether a body has a stub.
 func (b *Batch) IsOutline(body []byte) bool {
 	for record := range b.Records(body) {

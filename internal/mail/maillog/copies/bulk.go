@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
@@ -68,6 +69,7 @@ func (s *fetcher) voidsACopy(b *batch.Batch) bool {
 // A hollow is a batch of which the log has opened with only the outline.
 type hollow struct {
 	*batch.Batch
+	whole    int    // its size with the bulk
 	outlined uint64 // the friends that have no more than that
 	come     bool   // the whole batch is on its way to the disk
 }
@@ -91,7 +93,7 @@ func (c *Copier) findHollows() {
 	c.roster.sought = 0
 	for _, b := range c.row.Batches {
 		if b.Lack == batch.Awaited {
-			c.hollows = append(c.hollows, &hollow{Batch: b})
+			c.hollows = append(c.hollows, &hollow{Batch: b, whole: b.Size + b.Lacking(c.friends.disk.Body(b))})
 		}
 	}
 }
@@ -232,10 +234,24 @@ func (c *Copier) hearBulk(now time.Duration, f *friend, m *keeper.Message) {
 	}
 }
 
-// BulkIsComing reports whether a friend that is in reach may have that of the oldest batch which lacks it.
-func (c *Copier) BulkIsComing() bool {
-	h := c.firstAwaited()
-	return h != nil && (h.Holders|c.unheard())&^h.outlined&^c.roster.away[0] != 0
+// BulkToCome is the room that the disk needs for the batches whose bulk may yet come.
+func (c *Copier) BulkToCome() (size int64) {
+	for _, h := range c.hollows {
+		if h.Lack.MayCome() {
+			size += int64(h.whole)
+		}
+	}
+	return size
+}
+
+// SoughtFriends are those that may have bulk which the disk lacks.
+func (c *Copier) SoughtFriends() (names []identity.Name) {
+	for _, f := range c.roster.friends {
+		if c.logIsOpen() && c.roster.sought&f.bit != 0 {
+			names = append(names, f.name)
+		}
+	}
+	return names
 }
 
 // AwaitsBulk is the answer to a call that needs some which has yet to come.
