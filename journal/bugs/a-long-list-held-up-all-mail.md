@@ -10,12 +10,11 @@ Asking for such a letter's state also had the rest written. It now gets 503 unti
 
 **Rejected.** 429 for such letters. A town's list has nearly every name.
 
-**The cancel of a list that is being corrected** still had the rest written at once, since the new list must take over its letters. Two cures were rejected. If the cancel only waits, the wrong list goes on arriving.
-If it is written and spares the shared letters, a crash cancels those, which spoils the new list. Now the letters to all other names are cancelled at once, the old list pauses, and its end and the answer follow the new list.
-The cost: a crash or a full disk meanwhile leaves the unanswered cancel done in part, and a later letter to an unsent name still takes the old alert along.
-`TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` and `TestACancelThatWaitsForACorrectedListStopsTheOtherNamesAtOnce` show it.
+**Left.** The rest is still written at once if an earlier list with the same key ends, since the new one must take over its letters. So it is for a 33rd waiting letter, and for one that is cancelled or that an alert follows.
+`TestTheCancelOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` is expected to fail.
+If that cancel waits for the new list, the wrong one goes on arriving for as long. If it spares the shared letters meanwhile, they can arrive after a cancel whose corrected list is then refused.
 
-**Left.** The rest is still written at once if the earlier list reaches its deadline, which cannot wait. So it is for a 33rd waiting letter, and for one that is cancelled or that an alert follows.
-`TestTheDeadlineOfAListThatIsBeingCorrectedHoldsUpNoOtherMail` is expected to fail.
+**Undone.** d433ade7 cancelled the other names' letters at once, and let the alert's end follow the new list. A tester showed two wrong answers in that half-cancelled state, which are worse than late mail:
+`cancel_counts_as_unsent_a_name_that_has_the_alert` and `half_done_cancel_makes_an_accepted_list_skip_a_name`.
 
 **Tests.** `TestALetterToANameOnALongListHoldsUpNoOtherMail`, `TestWhatFollowsALongListHoldsUpNoOtherMail`, `TestALetterThatWaitsForALongListHasItsStateAndItsPlace`.

@@ -333,10 +333,10 @@ func (s *Sender) forgetAlert(now time.Duration, a *alert) {
 func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState, error)) {
 	a := s.find(id)
 	if i := s.draftOf(id); i >= 0 && a == nil {
-		s.drafts[i].cancels = append(s.drafts[i].cancels, cancel{id, done})
+		s.drafts[i].cancels = append(s.drafts[i].cancels, done)
 		return
 	}
-	s.finishDraftsWhere(now, func(d *draft) bool { return d.request.ID == id })
+	s.finishDraftsWhere(now, func(d *draft) bool { return d.request.ID == id || a != nil && d.request.Key == a.Key })
 	a = s.find(id)
 	switch {
 	case a == nil && s.missingAlert() == mail.ErrAlertMayBeLost:
@@ -349,24 +349,13 @@ func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState,
 		done(mail.AlertState{}, mail.ErrDiskFull)
 		return
 	}
-	for _, d := range slices.Backward(s.drafts) {
-		if d.request.Key == a.Key && a.ended.None() {
-			s.cancelBehind(now, d, a, done)
-			return
-		}
-	}
-	was := s.beforeCancel(now, a)
-	// A repeat is written too, so that all which it has counted is Confirmed when it is answered.
-	last := s.cancelAlert(now, a)
-	s.door.AwaitCancel(last, func(err error) { done(was, err) })
-}
-
-func (s *Sender) beforeCancel(now time.Duration, a *alert) mail.AlertState {
 	was := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: true, Counts: a.lost()}
 	for r := range a.recipients {
 		was.Counts[s.written(r)]++
 	}
-	return was
+	// A repeat is written too, so that all which it has counted is Confirmed when it is answered.
+	last := s.cancelAlert(now, a)
+	s.door.AwaitCancel(last, func(err error) { done(was, err) })
 }
 
 // cancelAlert returns the mark of its last record.

@@ -20,18 +20,12 @@ type draft struct {
 	request  *mail.Alert
 	calledAt time.Duration // on the log's clock
 	done     []func(mail.AlertState, error)
-	cancels  []cancel // that follow as it is accepted
-	list     *alert   // for its names
+	cancels  []func(mail.AlertState, error) // that follow as it is accepted
+	list     *alert                         // for its names
 	parts    [][]byte
 	written  []mark.Mark // the first of those
 	cost     int         // of the written
 	steps    maillog.Stepper
-}
-
-// A cancel is a call that waits for a draft.
-type cancel struct {
-	id   string
-	done func(mail.AlertState, error)
 }
 
 var (
@@ -86,35 +80,10 @@ func (s *Sender) finishDrafts(now time.Duration, n int) {
 		s.acceptAlert(now, d)
 	}
 	for _, d := range finished {
-		for _, c := range d.cancels {
-			s.Cancel(now, c.id, c.done)
+		for _, done := range d.cancels {
+			s.Cancel(now, d.request.ID, done)
 		}
 	}
-}
-
-// cancelBehind ends an alert once a draft that corrects it has taken over their shared letters. Its other letters stop now,
-// and it writes no more in its own turn.
-func (s *Sender) cancelBehind(now time.Duration, d *draft, a *alert, done func(mail.AlertState, error)) {
-	counts := s.beforeCancel(now, a).Counts
-	for r := range a.recipients {
-		corrects := func(d *draft) bool { return d.request.Key == a.Key && !d.list.lacks(r.name()) }
-		if m := s.letterOf(r); m.Pending() && !s.wantedBeside(a, m) && !slices.ContainsFunc(s.drafts, corrects) {
-			s.door.Cancel(now, m, none)
-		}
-	}
-	d.cancels = append(d.cancels, cancel{a.ID, func(was mail.AlertState, err error) {
-		if was.Counts = counts; err != nil {
-			err = mail.ErrInDoubt
-		}
-		done(was, err)
-	}})
-}
-
-// cancelWaits reports whether cancelBehind has stopped an alert.
-func (s *Sender) cancelWaits(a *alert) bool {
-	return slices.ContainsFunc(s.drafts, func(d *draft) bool {
-		return slices.ContainsFunc(d.cancels, func(c cancel) bool { return c.id == a.ID })
-	})
 }
 
 // finishDraftsWhere finishes such drafts, and those before them.
@@ -137,10 +106,8 @@ func (s *Sender) finishDraftsTo(now time.Duration, names ...identity.Name) {
 func (s *Sender) refuseDrafts(err error) {
 	for _, d := range s.drafts {
 		s.live -= d.cost
+		d.done = append(d.done, d.cancels...)
 		d.answer(mail.AlertState{}, err)
-		for _, c := range d.cancels {
-			c.done(mail.AlertState{}, err)
-		}
 	}
 	s.drafts = nil
 }

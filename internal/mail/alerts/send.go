@@ -73,7 +73,7 @@ func (s *Sender) nextAlert(now time.Duration) (first *alert, at time.Duration) {
 			continue
 		}
 		ready := a.retryAt
-		if !s.mayGoOn(now, a) || s.cancelWaits(a) {
+		if !s.mayGoOn(now, a) {
 			ready = now + alertRest
 		}
 		if ready > now {

@@ -1,6 +1,7 @@
 package bulletin
 
 import (
+	"maps"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -16,7 +17,7 @@ type arrival struct {
 	lost    bool          // the file
 	until   time.Duration // or 0 before the first
 	lists   map[wire.ID]bool
-	numbers map[numbered]bool
+	numbers map[numbered]slots // the friends that named each
 }
 
 type numbered struct {
@@ -27,12 +28,25 @@ type numbered struct {
 // beginArrival is called as each friend is heard. A board that had bulletins before the first has not lost its file.
 func (b *Board) beginArrival(now time.Duration) {
 	if b.arrival.until == 0 {
-		b.arrival = arrival{lost: b.Blank(), until: now + longestArrival, lists: map[wire.ID]bool{}, numbers: map[numbered]bool{}}
+		b.arrival = arrival{lost: b.Blank(), until: now + longestArrival, lists: map[wire.ID]bool{}, numbers: map[numbered]slots{}}
 	}
 }
 
 func (a *arrival) hasPlace(now time.Duration) bool {
 	return now < a.until && len(a.lists)+len(a.numbers) < mostMarks
+}
+
+func (a *arrival) await(slot int, n numbered) {
+	friends := a.numbers[n]
+	friends.set(slot, true)
+	a.numbers[n] = friends
+}
+
+// came also ends the wait for the sender's earlier bulletins that this friend named. It gives those in force in order, so they have ended.
+func (a *arrival) came(slot int, n numbered) {
+	maps.DeleteFunc(a.numbers, func(m numbered, friends slots) bool {
+		return m == n || m.sender == n.sender && m.number < n.number && friends.has(slot)
+	})
 }
 
 // Arriving reports whether friends are still giving a new board their bulletins.

@@ -1,6 +1,9 @@
 package bulletin
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestABoardThatKeptItsBulletinsIsInNoDoubtAsMoreArrive(t *testing.T) {
 	sender, home := office(t, "office"), board("home")
@@ -18,4 +21,23 @@ func TestABoardThatKeptItsBulletinsIsInNoDoubtAsMoreArrive(t *testing.T) {
 		pass(t, 0, restarted, 0, friend, 0)
 	}
 	expect(t, restarted, 0, "one", "two")
+}
+
+func TestABulletinThatIsReplacedOnItsWayIsNotWaitedFor(t *testing.T) {
+	for step := range 6 {
+		sender, home := office(t, "office"), board("home")
+		first := send(t, sender, 0, hour("stay"))
+		for range step {
+			pass(t, 0, sender, 0, home, 0)
+			pass(t, 0, home, 0, sender, 0)
+		}
+		send(t, sender, 0, Offer{Body: []byte("leave"), Lifetime: time.Hour, Replaces: first})
+		for range 20 {
+			pass(t, 0, sender, 0, home, 0)
+			pass(t, 0, home, 0, sender, 0)
+		}
+		if expect(t, home, 0, "leave"); home.Arriving(0) {
+			t.Errorf("after a replacement at step %d, it is still in doubt", step)
+		}
+	}
 }

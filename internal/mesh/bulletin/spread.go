@@ -155,7 +155,7 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 		return b.hearList(now, ago, slot, in)
 	case kind == kindBulletin:
 		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); s != nil && in.Err() == nil {
-			delete(b.arrival.numbers, numbered{s.id, news.number})
+			b.arrival.came(slot, numbered{s.id, news.number})
 			a.run = b.runs[slot]
 			if e := b.take(now, s, news, a); e != nil {
 				e.owed.set(slot, false)
@@ -193,7 +193,7 @@ func (b *Board) hearList(now, ago time.Duration, slot int, in *wire.Reader) erro
 	for number := range ages {
 		later := len(s.entries) == 0 || s.entries[len(s.entries)-1].number < number
 		if later && b.maySend(s) && b.arrival.hasPlace(now) {
-			b.arrival.numbers[numbered{s.id, number}] = true
+			b.arrival.await(slot, numbered{s.id, number})
 		}
 		s.highest = max(s.highest, number)
 	}

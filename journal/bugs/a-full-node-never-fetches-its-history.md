@@ -1,0 +1,7 @@
+# A full node never fetches its history (open)
+
+- **Found by** a tester: `full_disk_never_fetches_its_history`, which is expected to fail. 9ca07a8 holds.
+- **How it showed.** After a lost disk, a node filled with acknowledged mail while the friend with its history was away. Another program then wrote 1 MB. With the friend back, all mail still got 507.
+- **Cause,** by reading. The history is fetched only while there is room, and nothing is trimmed before it has come. Before 6ce40f95, the node gave the history up.
+- **Fix.** None was tried. The fetch could use the reserve. Undoing 92361034 would end the whole kind, at the price of a slow catch-up.
+- **Second reading.** That tester found the test that 6ce40f95 replaced wrong, as it demanded a loss. Its successors have twice the room and longer waits, so this script keeps the tight case.
