@@ -21,7 +21,18 @@ That is the limit *A lost place*: a dead sector and a slow one look the same whe
 **Tests.** `TestRecordsThatCanBeReadAgainMuchLaterAreAppendedOnce`, `TestAStoreBreaksOnceItCanReadMore`, `TestAFailedStepLosesNoRecordThatCanBeReadAgain`, `TestAnErasedLogLeavesNoUnreadSegment`, `TestMailThatCanBeReadAgainIsKept`. The script holds in its four cases.
 
 **Cost.** A dead sector keeps its segment's room. A mended one costs an internal restart, and room for a second copy of its records. An erasure overwrites the rest of a kept segment in place, and reaches the unread records once they are back.
-On a disk with no free inode the note cannot be made, and a trim and a restart then still remove the segment.
+
+## With no free inode
+
+The note could not be made, and a trim and a restart then still removed the segment. The author of the fix had reasoned that.
+
+**Fix.** The note is then a hard link to the format's empty file, which takes no inode. If that fails too, the log drops nothing until a write can make the note.
+
+**Weighed.** To wait alone would let the disk fill, since only a trim frees an inode. A file of the stock could be the note, but trims need those.
+
+**Test.** `TestAnUnreadSegmentIsKeptWithNoInodeForItsNote` has both ways, and a late inode.
+
+**Cost.** Where links fail too, the disk can fill and refuse mail until an inode is freed.
 
 ## The owner's trim hid a friend's copies that were back
 

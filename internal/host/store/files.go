@@ -145,6 +145,10 @@ func (f files) rename(from, to string) error {
 	return f.step("rename", from, func() error { return os.Rename(from, to) })
 }
 
+func (f files) link(from, to string) error {
+	return f.step("link", to, func() error { return os.Link(from, to) })
+}
+
 // truncate syncs too.
 func (f files) truncate(path string, size int64) error {
 	file, err := f.open(path, 0)

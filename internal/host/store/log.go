@@ -12,6 +12,7 @@ type log struct {
 	name        string
 	generation  uint64 // how often it has been erased
 	first, next uint64
+	unwanted    uint64    // the records below it are to be dropped; see Store.mayDrop
 	segments    []segment // those that grow no more
 	holes       []hole    // records that were lost before this boot, in order
 	tail        segment   // follows the segments, and takes the next append; it may be absent

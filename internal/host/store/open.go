@@ -74,7 +74,7 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 		s.heads.provisional.Store(true)
 		s.heads.header.stamp = v.standInStamp(s.heads.header.stamp)
 	}
-	s.unread = v.awaited
+	s.unread, s.noteUnread = v.awaited, untilDone(s.saveUnread)
 	s.adopt = func() error { return v.adopt(s.heads) }
 	for _, l := range s.logs {
 		s.space.used += l.blocks(s.space.block)
@@ -101,8 +101,8 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 		s.Close()
 		return nil, explain(err)
 	}
-	pause := firstLook
-	if err != nil {
+	pause, secured := firstLook, err == nil
+	if !secured {
 		s.withhold(v)
 	} else if err = s.recoverUnread(v.dead); errors.Is(err, errInDoubt) {
 		s.Close()
@@ -112,6 +112,9 @@ func open(nodeDir string, owner identity.Certificate, events Events, resume bool
 		pause = time.Minute
 	}
 	if len(s.unread) > 0 {
+		if secured {
+			s.space.with(0, s.noteUnread) // a name may need a block; each write tries again
+		}
 		var ctx context.Context
 		ctx, s.unwatch = context.WithCancel(context.Background())
 		s.watching.Go(func() { s.watchUnread(ctx, pause) })

@@ -76,7 +76,7 @@ func (s *Store) dropPurgeFiles() {
 
 // takeForPurge makes a segment's successor of a file of the stock, for a disk that gives no freed block back.
 func (s *Store) takeForPurge(seg segment, size int) bool {
-	return os.Link(s.files.path(seg.name), s.files.path(formerFile)) == nil && s.space.stock.take(s.files.path(purgeFile), int64(size), 0) == nil
+	return s.files.link(s.files.path(seg.name), s.files.path(formerFile)) == nil && s.space.stock.take(s.files.path(purgeFile), int64(size), 0) == nil
 }
 
 func (s *Store) writePurged(image []byte, flags int) error {

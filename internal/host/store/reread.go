@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -84,15 +85,30 @@ func (u unreadRecords) of(log string) (segments []segment) {
 	return segments
 }
 
-// note makes the files. The caller syncs their names.
+// note makes the files. The caller syncs their names. With no inode left, each is a further name of another empty file.
 func (u unreadRecords) note(f files) (err error) {
 	for segment, holes := range u {
 		for _, h := range holes {
-			err = errors.Join(err, f.touch(f.path(unreadName(segment, h))))
+			path := f.path(unreadName(segment, h))
+			failure := f.touch(path)
+			if !full(failure) || f.link(filepath.Join(filepath.Dir(f.dir), FormatFile), path) != nil {
+				err = errors.Join(err, failure)
+			}
 		}
 	}
 	return err
 }
+
+// saveUnread makes the notes that have found no room so far.
+func (s *Store) saveUnread() error {
+	if err := s.unread.note(s.files); err != nil {
+		return err
+	}
+	return s.files.syncDir(s.files.dir)
+}
+
+// mayDrop is false while only its head would keep the next opening from removing a log's unread records.
+func (s *Store) mayDrop(log string) bool { return s.unread.of(log) == nil || s.noteUnread() == nil }
 
 // reread returns those of a segment's unread records that can be read now, and the ones that are left.
 func (s *Store) reread(name string) (records [][]byte, left unreadRecords) {

@@ -43,9 +43,10 @@ type Store struct {
 
 	withheld map[string][][]byte // by log; see withhold
 
-	unread   unreadRecords // does not change once the store is open
-	unwatch  func()
-	watching sync.WaitGroup
+	unread     unreadRecords // does not change once the store is open
+	noteUnread func() error  // saveUnread, until that has succeeded
+	unwatch    func()
+	watching   sync.WaitGroup
 
 	logs     map[string]log
 	inFlight map[string]*result

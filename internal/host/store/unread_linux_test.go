@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func init() { sectorPatience = 16 * time.Millisecond }
@@ -119,24 +118,36 @@ func TestRecordsThatCanBeReadAgainMuchLaterAreAppendedOnce(t *testing.T) {
 }
 
 func TestAnUnreadSegmentIsKeptWithNoInodeForItsNote(t *testing.T) {
-	knownissue.Expect(t, "A long read error can lose mail on a disk with no free inode")
-	r, _ := healthy(t)
-	bad := r.segments(disk.Own)[0]
-	r.before = func(_, path string) error {
-		if strings.Contains(path, "unread+") {
-			return syscall.ENOSPC
+	t.Parallel()
+	for _, c := range []struct{ links, inodeIsFreed bool }{{}, {links: true}, {inodeIsFreed: true}} {
+		for _, log := range logNames[:2] {
+			r, want := healthy(t)
+			bad := r.segments(log)[0]
+			var hasInode, readable atomic.Bool
+			r.before = func(step, path string) error {
+				if strings.Contains(path, "unread+") && step != "remove" && !hasInode.Load() && (step != "link" || !c.links) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			r.reading = func(path string, _ int64, n int) (int, error) {
+				if path == bad && n > 0 && !readable.Load() {
+					return 0, syscall.EIO
+				}
+				return n, nil
+			}
+			must(t, r.reopen().do(log, disk.Write{Append: numbered(1, 1), DropBelow: 1 << 30}))
+			hasInode.Store(c.inodeIsFreed)
+			r.add(log, numbered(1, 1)...)
+			if first, next := r.Span(log); (next-first == 2) != (c.links || c.inodeIsFreed) {
+				t.Errorf("with %+v, %s has %d records", c, log, next-first)
+			}
+			r.reopen().Close()
+			readable.Store(true)
+			if !slices.ContainsFunc(contentOf(r.reopen(), log).records, func(record []byte) bool { return bytes.Equal(record, want[log].records[0]) }) {
+				t.Errorf("with %+v, %s has lost its first record", c, log)
+			}
 		}
-		return nil
-	}
-	r.reading = func(path string, _ int64, n int) (int, error) {
-		if path == bad && n > 0 {
-			return 0, syscall.EIO
-		}
-		return n, nil
-	}
-	must(t, r.reopen().do(disk.Own, disk.Write{Append: numbered(1, 1), DropBelow: 1 << 30}))
-	if r.reopen(); !exists(bad) {
-		t.Error("the segment is gone")
 	}
 }
 

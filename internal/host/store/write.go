@@ -87,7 +87,10 @@ func (s *Store) try(l log, w disk.Write) (after log, dead []segment, err error) 
 	}
 	// The head is synced before the write counts, or the loss of the log's end would pass for a torn write. And it must
 	// let go of a segment before the segment goes, or the next boot would miss it.
-	after, dead = appended.dropBelow(w.DropBelow)
+	appended.unwanted = max(l.unwanted, min(w.DropBelow, appended.next-1))
+	if after = appended; s.mayDrop(l.name) {
+		after, dead = appended.dropBelow(appended.unwanted)
+	}
 	err = s.heads.put(after.head(), len(dead) > 0 || len(w.Append) > 0)
 	switch {
 	case err == nil || errors.Is(err, errInDoubt):
