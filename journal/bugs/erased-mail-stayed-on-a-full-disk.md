@@ -10,4 +10,20 @@
 
 **Not taken.** Overwriting records in place needs no room, but a power cut could tear a batch that also holds live mail with no copy.
 
-**Left.** A purge waits on a disk that takes no write, or that was too full for a stock from the node's first start. A segment that one large record has made longer than the stock's files waits for freed blocks too, which photos can cause. `TestAPurgeOfAnOversizedSegmentNeedsNoFreedBlock` is expected to fail. A larger file in the stock could stand in while the old one is overwritten, and was not built.
+## Among large letters
+
+A segment that one large record had made longer than the stock's files still waited for freed blocks.
+
+**Fix.** The reserve's own file joins the stock for one swap. A second swap gives the segment its own blocks again. A purge also borrows one block at first, since root kept a whole segment of the reserve after each start.
+
+**Found on the way.** A read that had the old file open while it was overwritten took that for damage, and the store was opened again. Such a read is now repeated.
+
+**Tests.** `TestAPurgeOfAnOversizedSegmentNeedsNoFreedBlock`, `TestAKillAtEachStepOfAPurgeThroughTheReserveCostsNoRecord`, `TestAReadOutlastsTheSwapOfItsSegment`.
+
+**Cost.** Such a segment is written twice, and the reserve's file several times. A kill during the swap can lose that file's blocks to root, and the purge then waits.
+
+## Still open
+
+With no reserve there is nowhere to put a copy, or a journal for overwriting in place. The status now says that erased mail is still on the disk (`TestAPurgeThatHasNoRoomSaysSo`). `TestAPurgeNeedsNoReserve` is expected to fail.
+
+**Weighed.** The erasure's answer could wait for the purge, or refuse. But a pass over a large log takes minutes, and erasing is how an owner makes room.

@@ -16,6 +16,7 @@ type log struct {
 	segments    []segment // those that grow no more
 	holes       []hole    // records that were lost before this boot, in order
 	tail        segment   // follows the segments, and takes the next append; it may be absent
+	unpurged    []string  // the segments that a purge could not write
 }
 
 type hole struct{ first, next uint64 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"iter"
 	"math"
@@ -10,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/syndtr/goleveldb/leveldb/util"
+
+	"harborline.example/voltmesh/internal/disk"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	purgeFile = "purged.new"
 	// formerFile is a second name, which keeps the segment's blocks for the stock. After a power cut it may still be the segment.
 	formerFile = "purged.old"
+	// mostSwaps is how often one purge can overwrite a file that a read has open as the segment.
+	mostSwaps = 2
 )
 
 // purge writes segments again with some records replaced, and zeros for the dropped ones. Every record keeps its offset, so
@@ -43,40 +48,89 @@ func (s *Store) purge(l log, replace map[uint64][]byte) (log, error) {
 		if !touched[seg.name] && seg.first >= l.first {
 			continue
 		}
+		l.unpurged = slices.DeleteFunc(slices.Clone(l.unpurged), func(name string) bool { return name == seg.name })
 		image := s.purged(seg, l.first, replace)
 		if image == nil {
 			continue
 		}
-		err := s.space.with(int64(len(image)), func() error { return s.writePurged(image, os.O_CREATE|os.O_TRUNC) })
-		stocked := full(err) && s.takeForPurge(seg, len(image))
-		if stocked {
-			err = s.writePurged(image, 0)
-		}
-		if err != nil {
-			s.dropPurgeFiles()
-			continue
-		}
 		l.tail.partial = nil
-		if err := s.files.rename(s.files.path(purgeFile), s.files.path(seg.name)); err != nil && exists(s.files.path(purgeFile)) {
-			s.dropPurgeFiles()
-		} else if err := s.files.syncDir(s.files.dir); err != nil { // an append could go to a file that a power cut takes back
-			return l, inDoubt(err)
-		} else if stocked {
-			s.space.retire(s.files.path(formerFile))
-			s.space.stock.scrub()
+		if err := s.rewrite(seg, image); errors.Is(err, errInDoubt) {
+			return l, err
+		} else if err != nil {
+			l.unpurged = append(l.unpurged, seg.name)
 		}
 	}
 	return l, nil
 }
 
+// Unpurged reports whether a segment of the own log has texts that a purge has failed to take out.
+func (s *Store) Unpurged() bool {
+	l := s.log(disk.Own)
+	return slices.ContainsFunc(l.allSegments(), func(seg segment) bool { return slices.Contains(l.unpurged, seg.name) })
+}
+
+// rewrite borrows little of the reserve at first, since that may not come back.
+func (s *Store) rewrite(seg segment, image []byte) error {
+	err := s.space.with(0, func() error { return s.writePurged(image, os.O_CREATE|os.O_TRUNC) })
+	if err == nil {
+		return s.succeed(seg)
+	} else if !full(err) {
+		return err
+	}
+	s.space.changing.Lock()
+	defer s.space.changing.Unlock()
+	if err = s.rewriteFromStock(seg, image); err == errNoBlank && s.space.hoarding.Load() {
+		err = s.rewriteThroughReserve(seg, image)
+	}
+	return err
+}
+
+// succeed gives the successor its segment's name.
+func (s *Store) succeed(seg segment) error {
+	if err := s.files.rename(s.files.path(purgeFile), s.files.path(seg.name)); err != nil && exists(s.files.path(purgeFile)) {
+		s.dropPurgeFiles()
+		return err
+	}
+	return inDoubt(s.files.syncDir(s.files.dir)) // an append could go to a file that a power cut takes back
+}
+
+// rewriteFromStock swaps a segment with a file of the stock, for a disk that gives no freed block back.
+func (s *Store) rewriteFromStock(seg segment, image []byte) error {
+	err := s.files.link(s.files.path(seg.name), s.files.path(formerFile))
+	if err == nil {
+		err = s.space.stock.take(s.files.path(purgeFile), int64(len(image)), 0)
+	}
+	if err == nil {
+		err = s.writePurged(image, 0)
+	}
+	if err != nil {
+		s.dropPurgeFiles()
+	} else if err = s.succeed(seg); err == nil {
+		s.space.retire(s.files.path(formerFile))
+		s.space.stock.scrub()
+	}
+	return err
+}
+
+// rewriteThroughReserve is for a segment that is longer than the stock's files. The reserve's file joins those for one swap,
+// and a second one gives both their own blocks again.
+func (s *Store) rewriteThroughReserve(seg segment, image []byte) error {
+	reserve := s.files.path(reserveFile)
+	size := holds(reserve)
+	if size < int64(len(image)) || s.space.stock.put(reserve) != nil {
+		return errNoBlank
+	}
+	defer s.space.stock.take(reserve, size, 0)
+	err := s.files.syncDir(s.files.dir) // no power cut may leave a segment under the reserve's name as well
+	for swaps := 0; swaps < mostSwaps && err == nil; swaps++ {
+		err = s.rewriteFromStock(seg, image)
+	}
+	return err
+}
+
 func (s *Store) dropPurgeFiles() {
 	s.files.remove(s.files.path(purgeFile))
 	s.files.remove(s.files.path(formerFile))
-}
-
-// takeForPurge makes a segment's successor of a file of the stock, for a disk that gives no freed block back.
-func (s *Store) takeForPurge(seg segment, size int) bool {
-	return s.files.link(s.files.path(seg.name), s.files.path(formerFile)) == nil && s.space.stock.take(s.files.path(purgeFile), int64(size), 0) == nil
 }
 
 func (s *Store) writePurged(image []byte, flags int) error {

@@ -324,21 +324,109 @@ func TestAPurgeNeedsNoFreedBlock(t *testing.T) {
 }
 
 func TestAPurgeOfAnOversizedSegmentNeedsNoFreedBlock(t *testing.T) {
-	knownissue.Expect(t, "Erased mail can stay on a full disk")
 	if withMounts(t) {
 		purgeAfterRoot(t, 20, 70_000)
 	}
 }
 
-func purgeAfterRoot(t *testing.T, records uint64, size int) {
+// withSecrets returns a store on a small disk, and what is to replace its records.
+func withSecrets(t *testing.T, records uint64, size int) (*rig, map[uint64][]byte) {
 	r := start(t, withSign(t, mount(t, t.TempDir(), "16m")))
 	record, blanks := append(bytes.Repeat([]byte("x"), size), secret...), map[uint64][]byte{}
 	for i := range records {
 		r.add(disk.Own, record)
 		blanks[i+1] = make([]byte, len(record))
 	}
+	r.freshRoom()
+	return r, blanks
+}
+
+func TestAKillAtEachStepOfAPurgeThroughTheReserveCostsNoRecord(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	for allowed, done := int64(0), false; !done; allowed++ {
+		r, blanks := withSecrets(t, 3, 70_000)
+		text, filler := r.Read(disk.Own, 1), r.fillAsRoot(t)
+		var left atomic.Int64
+		left.Store(1 << 30)
+		root := r.before
+		r.before = func(step, path string) error {
+			if left.Add(-1) < 0 {
+				return syscall.EIO
+			}
+			return root(step, path)
+		}
+		r.reopen().freshRoom()
+		left.Store(allowed)
+		r.do(disk.Own, disk.Write{Replace: blanks})
+		r.Close()
+		done = left.Swap(1<<30) >= 0
+		r.reopen().expect(trusted)
+		must(t, r.do(disk.Own, disk.Write{Replace: blanks}))
+		got := contentOf(r, disk.Own)
+		spoilt := func(record []byte) bool { return !bytes.Equal(record, text) && !bytes.Equal(record, blanks[1]) }
+		if len(got.records) != len(blanks) || slices.ContainsFunc(got.records, spoilt) || r.Unpurged() != (r.filesWith(secret) != nil) {
+			t.Errorf("after %d steps it has %v, and %s have the text", allowed, got, r.filesWith(secret))
+		}
+		r.Close()
+		must(t, errors.Join(filler.Close(), unix.Unmount(r.node, unix.MNT_DETACH)))
+	}
+}
+
+func TestAReadOutlastsTheSwapOfItsSegment(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r, blanks := withSecrets(t, 20, 3000)
+	r.fillAsRoot(t)
+	r.reopen().Read(disk.Own, 1)
+	r.Commit(disk.Own, disk.Write{Replace: blanks})
+	if r.writing.Wait(); r.Read(disk.Own, 20) == nil || r.broke.Load() != nil {
+		t.Error("the record counts as damaged")
+	}
+}
+
+func withNoReserve(t *testing.T) (r *rig, blanks map[uint64][]byte, filler string) {
+	r, blanks = withSecrets(t, 3, 70_000)
+	r.space.lend(r.space.held())
+	return r, blanks, fill(t, r.node)
+}
+
+func TestAPurgeNeedsNoReserve(t *testing.T) {
+	knownissue.Expect(t, "Erased mail can stay on a full disk")
+	if !withMounts(t) {
+		return
+	}
+	r, blanks, _ := withNoReserve(t)
+	if must(t, r.do(disk.Own, disk.Write{Replace: blanks})); r.filesWith(secret) != nil {
+		t.Errorf("%s still have it", r.filesWith(secret))
+	}
+}
+
+func TestAPurgeThatHasNoRoomSaysSo(t *testing.T) {
+	if !withMounts(t) {
+		return
+	}
+	r, blanks, filler := withNoReserve(t)
+	for _, replace := range []map[uint64][]byte{blanks, {}} {
+		if must(t, r.do(disk.Own, disk.Write{Replace: replace})); r.filesWith(secret) == nil || !r.Unpurged() {
+			t.Errorf("%s have the text, and the store says %v", r.filesWith(secret), r.Unpurged())
+		}
+	}
+	must(t, os.Remove(filler))
+	if must(t, r.do(disk.Own, disk.Write{Replace: blanks})); r.filesWith(secret) != nil || r.Unpurged() {
+		t.Errorf("with room, %s have the text, and the store says %v", r.filesWith(secret), r.Unpurged())
+	}
+}
+
+func purgeAfterRoot(t *testing.T, records uint64, size int) {
+	r, blanks := withSecrets(t, records, size)
 	r.fillAsRoot(t)
 	must(t, r.reopen().do(disk.Own, disk.Write{Replace: blanks}))
+	if held := r.space.held(); held < r.space.reserve*15/16 {
+		t.Errorf("%d bytes of the reserve are left", held)
+	}
 	r.add(disk.Own, []byte("more"))
 	if r.reopen().expect(trusted); r.filesWith(secret) != nil || len(contentOf(r, disk.Own).records) != len(blanks)+1 || r.space.stock.count() != segmentsInStock {
 		t.Errorf("%s still have it, and the stock has %d files", r.filesWith(secret), r.space.stock.count())

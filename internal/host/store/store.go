@@ -116,6 +116,10 @@ func (s *Store) Read(name string, index uint64) []byte {
 	seg := l.segmentOf(index)
 	opens := s.cursor.name != seg.name
 	record, err := s.cursor.read(s.files, seg, index)
+	for swaps := 0; err == errDamaged && s.inFlight[name] != nil && swaps < mostSwaps; swaps++ {
+		record, err = s.cursor.read(s.files, seg, index)
+		opens = true
+	}
 	if opens && s.replaced() {
 		s.cursor.close()
 		s.fail(errReplaced)
