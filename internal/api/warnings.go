@@ -27,10 +27,6 @@ func (s Status) Warnings() []client.Warning {
 	switch {
 	case s.Store.Error != "":
 		warn("disk_failing", fmt.Sprintf("the disk cannot be written (%s), so new mail is refused and waiting mail is not sent: free some space, or mend or replace the disk", s.Store.Error))
-	case m.DiskFull && len(m.Sought) > 0:
-		warn("disk_full", "the disk is full, so new mail is refused until the node has fetched the rest of its history from these friends: "+
-			strings.Join(convert(m.Sought, nameJSON), ", ")+`; connect them or free some space, or for one that is gone for good run `+
-			`"voltmesh friend remove NAME", which loses what it alone holds`)
 	case m.DiskFull:
 		warn("disk_full", "the disk is full, so new mail is refused and senders wait: "+
 			"read and acknowledge mail, or free some space"+s.holders())

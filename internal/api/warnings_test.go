@@ -91,10 +91,3 @@ func TestALackOfRoomNamesTheReadersThatHoldMail(t *testing.T) {
 		}
 	}
 }
-
-func TestAFullDiskNamesTheFriendThatItWaitsFor(t *testing.T) {
-	s := Status{Node: node.Status{Mail: mail.Status{DiskFull: true, Sought: []identity.Name{"farm-3"}}}}
-	if w := s.Warnings()[0]; w.Code != "disk_full" || !strings.Contains(w.Text, "farm-3") || !strings.Contains(w.Text, "friend remove") {
-		t.Errorf("it warns %+v", w)
-	}
-}

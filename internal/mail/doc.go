@@ -15,7 +15,6 @@
 // They use these words:
 //
 //   - A batch is some records of the log that are written, sealed and copied together.
-//   - Its bulk is the pouches and the texts of notes in it, and its outline is the rest.
 //   - A keeper is a friend, as the holder of sealed batches.
 //   - A boot is one run of the node. A term is the stretch of log between two catch-ups, which a restart does not end.
 //   - An era is the stretch over which a node knows all its verdicts. Only a catch-up that is in doubt begins a new one.

@@ -19,9 +19,6 @@ type Note struct {
 // ErrNotesSpent is the ErrDiskFull of a spare note that would have room, if the others had not taken the share of all notes.
 var ErrNotesSpent = fmt.Errorf("%w for further notes", ErrDiskFull)
 
-// NoteHead is how much of a note's start can be read while the rest has yet to come back from a friend.
-const NoteHead = 16
-
 // A NoteKey names a note. Its owner chooses it.
 type NoteKey uint64
 

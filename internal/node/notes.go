@@ -33,8 +33,5 @@ func (n *Node) Purge(now time.Duration, done func(error)) { n.mail.Purge(now, do
 // Term names the time since the node last caught up.
 func (n *Node) Term(now time.Duration) (string, error) { return n.mail.Term(now) }
 
-// NoteHead is [mailbox.Box.NoteHead].
-func (n *Node) NoteHead(key mail.NoteKey) []byte { return n.mail.NoteHead(key) }
-
 // InFirstTerm is [mailbox.Box.InFirstTerm].
 func (n *Node) InFirstTerm() bool { return n.mail.InFirstTerm() }

@@ -1,4 +1,6 @@
-# A catch-up fetched pouches and history before it opened (F107, KA29)
+# A catch-up fetched pouches and history before it opened (F107, KA29; open)
+
+The fix below was [undone](#undone).
 
 **Found by** a tester, with `carried_pouches_hold_up_a_catch_up`: 1 MB of pouches kept a courier closed for 88 s at 64 kbit/s. The page's history did the same in the simulator.
 
@@ -50,3 +52,24 @@ In the simulator, a node sent 4,000 short letters and then 200 of 10 kB, and los
 
 The quarter would copy a large unread inbox four times as often, also over radios. With only the constant lowered, to 128 KiB, `TestACatchUpJustAfterABusySpellFetchesLittleHandledMail` opened after 32 s on two seeds.
 That run also had a faulty trial for KA26, and the test passed once that was corrected. So 128 KiB may well do, but it has had no clean run of the long tests, and was not kept.
+
+## Undone
+
+The fix, 92361034, caused seven finds. [Four](bulk-was-given-up-at-a-passing-fault.md) were mended, and the later mends left [a loss](a-trim-gave-up-what-a-friend-still-had.md) and [a node that stayed full](a-full-node-never-fetches-its-history.md). A slow catch-up is the lesser harm.
+
+**Why not one more mend.** No trim can pass an outline, and an open node keeps writing. So while the bulk is out of reach, the node must give it up or fill up.
+Dropping the timer and lending the reserve would only choose the second: after a friend's truly lost disk, the node would fill up until its owner acted. This was reasoned, and not built.
+
+**Now** a catch-up fetches whole batches again, and nothing writes outlines. The filler and its cases in trims, purges, room, the annex, couriers and the page are gone.
+
+**What stays,** so that a store of 1575b623 loses nothing:
+- Copies in two parts, and the kind of record that pouches had, are still read.
+- A log with outlines catches up at its next start, and asks every holder for those batches, since one may have only the outline. Like any catch-up, that waits for all friends. What none of them has then is lost, and a trim replaces its outline.
+
+On real processes, 40 of 40 texts came back from five states of 1575b623: copies in two parts, bulk on its way, bulk fetched, and outlines at a second friend while the holder was off, with and without a further lost disk (one run each).
+
+**Cost** (real processes, one run each). `carried_pouches_hold_up_a_catch_up` takes 88 s again, and `history_holds_up_a_catch_up` 117 s instead of 47.
+A longer catch-up also leaves more time to give a friend up while it is sending. That known loss showed in 1 of 4 runs of `give_up_during_a_catch_up` with `FAULT_CASE=page`.
+
+**Tests.** `TestNotesHoldUpNoCatchUp` and `TestPouchesHoldUpNoCatchUp` are expected to fail. The other tests of `internal/node/history_test.go` now bring their faults during the catch-up, which showed [an older loss](a-trim-took-half-of-a-note.md).
+Those that demanded a node which is open without its notes, or full for lack of them, went with that state. `outlines_test.go` has stores with outlines.

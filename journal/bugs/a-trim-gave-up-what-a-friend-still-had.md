@@ -12,5 +12,5 @@ New mail leaves twice the room of the bulk. That lands behind all waste on the d
 **Cost.** If another program or friends' copies take that room, the node stays full until space is freed or the friend is removed.
 While it waits, the index of batches grows past its bound, by about 140 bytes a batch. Only the disk limits that.
 
-**Still open.** Bulk that no friend has now is given up after an hour, or at such a trim. `TestNotesOutlastAFriendsDiskThatIsMissingForLong` is expected to fail.
-Without the timer, a node whose friend has really lost its disk would trim nothing until it was full, and would answer calls for those notes with an error all that time.
+**What was left.** Bulk that no friend had was given up after an hour, or at such a trim. That ended when [outlines were undone](a-catch-up-fetched-all-before-it-opened.md#undone), and the tests above went with them.
+`TestNotesOutlastAFriendsDiskThatIsMissingForLong` now passes.

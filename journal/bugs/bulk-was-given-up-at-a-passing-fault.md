@@ -18,3 +18,5 @@
 
 **Tests.** `TestAPassingFaultTakesNoNotesThatAreYetToCome`, `TestNotesThatAreErasedBeforeTheyAreBackLeaveTheDisk`, `TestABookThatAwaitsItsHistorySaysSoAndNotesWhatIsNew`.
 `TestNotesThatNoFriendHasAreNotWaitedFor` still wants `covered` at once, and now looks at the notes after the hour.
+
+[Outlines were later undone](a-catch-up-fetched-all-before-it-opened.md#undone), and this fix with them. What the tester ran still holds.

@@ -10,7 +10,7 @@
 | KA4 | No breach | FW9 says that mail which a webhook has taken leaves the inbox. [A reader that has never acknowledged](guessed-default-reader.md) looks like none, and holding mail for it stopped nodes for good. A named reader holds mail from its first read. |
 | KL48 | No breach | FW8 allows the repeat of the last few, with the same id. [It is bounded](stop-repeats-forwards.md). A phone that subscribes is no reader, and a forward to ntfy is one. |
 | KL46 | No breach | 891f273 cannot name a person, so its reply is a letter to the node. Mail for nobody goes to the owner, and its sender is told (`TestMailForNobodyGoesToTheOwnerAndItsSenderIsToldOnce`). The known issues have what a wrong clock does at a handover. |
-| KA29 | Fixed, but for freed mail | By [a third design](a-catch-up-fetched-all-before-it-opened.md). |
+| KA29 | Open | [A third design](a-catch-up-fetched-all-before-it-opened.md) worked, and was undone. |
 
 ## KA29: history slows a catch-up
 

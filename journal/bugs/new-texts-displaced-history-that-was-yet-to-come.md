@@ -6,3 +6,5 @@
 - **Fix.** No note gives way while any is awaited.
 - **Cost.** Meanwhile notes can pass their share, until less than 16 times a new one's size is free.
 - **Test.** That script.
+
+[Outlines were later undone](a-catch-up-fetched-all-before-it-opened.md#undone), and this fix with them. What the tester ran still holds.

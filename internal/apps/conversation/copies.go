@@ -134,7 +134,7 @@ func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 		if len(b.tooLarge) > 0 { // they are tried again after a pause
 			b.tooLarge, err = nil, mail.ErrDiskFull
 		}
-		return false, cmp.Or(b.awaitsNotes(), err)
+		return false, err
 	}
 	err = b.mailbox.ChangeNotes(drop, add)
 	b.noteRefusal(err)
@@ -146,13 +146,6 @@ func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 		b.tooLarge, err = append(b.tooLarge, add[large].Key), nil // later ones may still have room
 	}
 	return true, err
-}
-
-// awaitsNotes returns why the file lacks lines that may yet come back from a friend, or nil.
-func (b *Book) awaitsNotes() error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.awaited
 }
 
 var errCopying = errors.New("the inbox is still being copied")
@@ -247,25 +240,17 @@ func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bo
 	maps.DeleteFunc(b.cut, func(key mail.NoteKey, _ bool) bool { return !noted[key] })
 	keys = slices.DeleteFunc(keys, func(key mail.NoteKey) bool { return b.hasLine(key) || b.cut[key] })
 	if b.restored = len(keys) == 0; b.restored {
-		b.awaited = nil
 		return noted, nil
 	} else if !now {
 		return nil, errCopying
 	}
 	notes, err := b.readNotes(keys)
-	if err != nil && !errors.Is(err, mail.ErrCatchingUp) {
+	if err != nil {
 		return nil, err
-	}
-	for _, key := range keys { // so that none is dropped whose text is yet to come
-		delete(noted, key)
-	}
-	if b.awaited = err; len(notes) == 0 {
-		return noted, nil
 	}
 	var lost []line
 	erased := b.erasures.filter()
 	for _, note := range notes {
-		noted[note.Key] = true
 		if l, ok := lineOf(note); ok && !erased(l) {
 			lost = append(lost, l)
 		} else {
@@ -273,7 +258,7 @@ func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bo
 		}
 	}
 	b.trouble = b.rewrite(excess{}, noLine, lost...)
-	b.restored = b.trouble == nil && b.awaited == nil
+	b.restored = b.trouble == nil
 	return noted, diskError(b.trouble)
 }
 

@@ -60,8 +60,8 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 	return nil
 }
 
-// restoreFirst comes before an erasure, whose note tells only of the file's lines. It fails if some have yet to come back
-// from a friend. A file that cannot be read or written can still be erased.
+// restoreFirst comes before an erasure, whose note tells only of the file's lines. A file that cannot be read or written
+// can still be erased.
 func (b *Book) restoreFirst() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -70,8 +70,8 @@ func (b *Book) restoreFirst() error {
 		err = b.begin()
 	}
 	if err == nil && b.ready() == nil && b.kept {
-		if _, err := b.restore(keys, true); err == nil {
-			return b.awaited
+		if _, err := b.restore(keys, true); errors.Is(err, mail.ErrCatchingUp) {
+			return err
 		}
 	}
 	return nil
@@ -185,8 +185,8 @@ func (b *Book) sentTo(with string, notes map[mail.NoteKey]bool) (sent map[string
 	if err := b.ready(); err != nil || !b.kept {
 		return nil, nil, cmp.Or(diskError(err), ErrNotKept)
 	}
-	if _, err := b.restore(keys, true); err != nil || b.awaited != nil {
-		return nil, nil, cmp.Or(err, b.awaited)
+	if _, err := b.restore(keys, true); err != nil {
+		return nil, nil, err
 	}
 	sent = map[string]bool{}
 	err = b.file.scan(0, func(l line) bool {

@@ -26,7 +26,7 @@ type label struct {
 	key  mail.NoteKey
 }
 
-const labelSize = mail.NoteHead
+const labelSize = 16
 
 func (l label) encode() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(l.tray)), uint64(l.key))
@@ -76,8 +76,9 @@ func (s *Notes) refresh(n *node.Node, now time.Duration) error {
 	s.term, s.keys = term, map[mail.Tray][]mail.NoteKey{}
 	for _, key := range stored {
 		if _, known := s.labels[key]; !known && IsPersonal(key) {
-			if head := n.NoteHead(key); len(head) > 0 {
-				s.labels[key] = labelOf(mail.Note{Data: head})
+			notes, _ := n.Notes(now, []mail.NoteKey{key})
+			for _, note := range notes {
+				s.labels[key] = labelOf(note)
 			}
 		}
 		if l, known := s.labels[key]; known {

@@ -23,8 +23,8 @@ var open = map[string][]string{
 	"Mail can be unknown though it was written after a restore": {
 		"restart_in_a_restores_catch_up_makes_new_mail_unknown",
 	},
-	"A node that fills up before its history is back can stay full": {
-		"full_disk_never_fetches_its_history",
+	"The page's history and carried mail slow a catch-up": {
+		"carried_pouches_hold_up_a_catch_up",
 	},
 	"Freed mail can slow a catch-up": {
 		"history_holds_up_a_catch_up",

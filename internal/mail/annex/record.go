@@ -12,9 +12,9 @@ import (
 
 // A trim takes the oldest records first, so a note has left the log before the record that dropped it does.
 const (
-	kindNote    = maillog.NoteKind      // its key 8, and its data
-	kindDropped = kindNote + 1          // the keys of earlier notes, 8 each
-	kindPiece   = maillog.NotePieceKind // a long note's key 8, the piece's index 1, the last index 1, and its data
+	kindNote    = maillog.AsideKind + iota // its key 8, and its data
+	kindDropped                            // the keys of earlier notes, 8 each
+	kindPiece                              // a long note's key 8, the piece's index 1, the last index 1, and its data
 )
 
 // A piece is one record of a note.

@@ -63,9 +63,7 @@ func (s *shelf) followSettings(now time.Duration) {
 			if s.noteHanded(k) && !s.log.Failing() && s.log.Room(maillog.Small, 0) {
 				k.record = s.log.Append(now, k.encode()).Mark
 			}
-			if !k.awaited {
-				s.handOn(now, k)
-			}
+			s.handOn(now, k)
 		}
 	}
 }

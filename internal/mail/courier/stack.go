@@ -57,12 +57,8 @@ func (s *shelf) abandon(p *parcel) {
 
 // writeSheets writes the next so many bytes, in whole sheets.
 func (s *shelf) writeSheets(now time.Duration, p *parcel, bytes int) {
-	kind := byte(kindPouchSheet)
-	if p.receipt {
-		kind = kindSheet
-	}
 	for at := len(p.sheets) * sheetSize; at < p.size && bytes > 0; at, bytes = at+sheetSize, bytes-sheetSize {
-		sheet := s.log.AppendAside(now, append([]byte{kind}, p.data[at:min(p.size, at+sheetSize)]...))
+		sheet := s.log.AppendAside(now, append([]byte{kindSheet}, p.data[at:min(p.size, at+sheetSize)]...))
 		p.sheets, s.sheets[sheet.Mark] = append(p.sheets, sheet.Mark), sheet.Home
 	}
 }

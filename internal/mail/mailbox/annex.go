@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
@@ -18,26 +17,12 @@ func (b *Box) NoteKeys(now time.Duration) ([]mail.NoteKey, error) {
 	return b.annex.Keys(), nil
 }
 
-// Notes returns those with these keys, oldest first. After a catch-up it fails until their texts are back.
-// If no friend has the rest, it returns those that are back with the error.
+// Notes returns those with these keys, oldest first.
 func (b *Box) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error) {
 	if b.wake(); b.annex == nil {
 		return nil, b.log.Closed(now)
 	}
-	if slices.ContainsFunc(keys, b.annex.Awaits) {
-		return nil, b.log.Copier.AwaitsBulk(now)
-	} else if slices.ContainsFunc(keys, b.annex.Lacks) {
-		return b.annex.Read(keys), b.log.Copier.AwaitsBulk(now)
-	}
 	return b.annex.Read(keys), nil
-}
-
-// NoteHead is [annex.Annex.Head]. A closed box has none.
-func (b *Box) NoteHead(key mail.NoteKey) []byte {
-	if b.wake(); b.annex == nil {
-		return nil
-	}
-	return b.annex.Head(key)
 }
 
 // PinnedKeys returns those of a class that is [mail.NoteKey.Pinned]. NoteKeys leaves those out. A closed box has none.

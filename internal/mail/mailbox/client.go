@@ -184,7 +184,6 @@ func (b *Box) Status(now time.Duration) mail.Status {
 	s.CaughtUp, s.Closed = b.inbox != nil, b.log.Closed(now)
 	s.Keepers, s.Covered, s.KeptBytes = b.log.Copier.Keepers(), b.log.Copier.Covered(), int(min(b.keeper.Bytes(), math.MaxInt))
 	s.DiskFull, s.FullFriends = !b.log.Room(maillog.Ordinary, mail.MaxBody), b.log.Copier.FullFriends()
-	s.Sought = b.log.Copier.SoughtFriends()
 	if s.MuteFriends = b.log.Friends.MuteFriends(); s.CaughtUp {
 		s.Withheld = b.inbox.Withholds()
 		b.inbox.Describe(&s)

@@ -11,7 +11,7 @@ import (
 // never share a batch in large numbers, and a trim takes only one such batch: mail then passes between them.
 const (
 	// AsideKind begins the kinds of such records.
-	AsideKind = batch.NoteKind
+	AsideKind = 6 * FirstKind
 	// LargestAside is the most data that one should have.
 	LargestAside = 3 << 10
 	asideInBatch = 4 << 10

@@ -73,10 +73,13 @@ func (l *Log) Purge(now time.Duration) mark.Mark {
 // Purged reports whether the log has had an erasure.
 func (l *Log) Purged() bool { return !l.trimmer.purge.asked.None() }
 
+// PurgedAfter reports whether one came after the record with that key.
+func (l *Log) PurgedAfter(key mark.Mark) bool { return key.Less(l.trimmer.purge.asked) }
+
 // Ended says that the text of the record with that key is dead, by a record that is appended before the next Flush.
 func (l *Log) Ended(key mark.Mark) {
-	if p := &l.trimmer.purge; key.Less(p.asked) {
-		p.done = false
+	if l.PurgedAfter(key) {
+		l.trimmer.purge.done = false
 	}
 }
 
@@ -89,7 +92,6 @@ func (t *trimmer) replayPurge(record Record) {
 // advancePurge returns when it must be called again with no news.
 func (t *trimmer) advancePurge(now time.Duration) (next time.Duration) {
 	p := &t.purge
-	p.done, t.disk.Refilled = p.done && !t.disk.Refilled, false
 	if p.asked.None() || p.done && p.pass == nil || t.disk.Failing() || t.disk.Replace != nil {
 		return wire.Never
 	} else if now < p.at {

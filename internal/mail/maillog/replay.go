@@ -39,11 +39,11 @@ func (l *Log) replayNext(r *replay, yield func(Record) bool) bool {
 		if r.seen.add(record.Mark) {
 			l.trimmer.doubles[record.Mark] = b
 		}
-		if l.trimmer.replayPurge(record); record.Data[0] == batch.KindOutlined {
+		if l.trimmer.replayPurge(record); b.Hollow || record.Data[0] == batch.KindOutlined {
 			l.trimmer.outlined = b.Key()
 		}
 		record.Unsafe = l.Past.Unsafe.Has(record.Mark)
-		if record.Data = batch.Padded(record.Data); record.Data[0] >= FirstKind && !yield(record) {
+		if record.Data[0] >= FirstKind && !yield(record) {
 			return false
 		}
 	}

@@ -15,7 +15,6 @@ type (
 	Record = batch.Record
 	Home   = batch.Home
 	Level  = batch.Level
-	Lack   = batch.Lack
 	Fork   = past.Fork
 
 	Config   = copies.Config
@@ -33,19 +32,10 @@ const (
 	Kept      = batch.Kept
 	Confirmed = batch.Confirmed
 
-	NoLack  = batch.NoLack
-	Awaited = batch.Awaited
-	Missing = batch.Missing
-	Lost    = batch.Lost
-
 	FirstKind  = batch.FirstKind
 	LetterKind = batch.LetterKind
 	EntryKind  = batch.EntryKind
 	BriefKind  = batch.BriefKind
-
-	NoteKind      = batch.NoteKind
-	NotePieceKind = batch.NotePieceKind
-	PouchKind     = batch.PouchKind
 
 	RecordOverhead = batch.RecordOverhead
 	RereadGap      = copies.RereadGap

@@ -108,7 +108,7 @@ export async function followBook(changed) {
       full: page.full,
       urgentWaiting: page.urgent_waiting ?? [],
     });
-    warn("book", page.trouble && `Some messages may not show here: ${page.trouble}`);
+    warn("book", page.trouble && `New messages may not show here, because the node cannot save them: ${page.trouble}`);
     warn("full", page.full ? "Unread messages fill this page, so newer ones wait in the node's inbox. Read these to make room." : "");
     warn(
       "history",

@@ -36,8 +36,8 @@ const (
 	KindWitnessed                 // a place; see Log.Witnessed
 	KindPurge                     // see Log.Purge
 	_                             // no longer written
-	KindStub                      // the bytes that an outline lacks of a record, and the start of that
-	KindOutlined                  // a friend may have only the outlines of earlier batches
+	KindStub                      // no longer written: how many bytes an outline lacks of a record, and the start of that
+	KindOutlined                  // no longer written: a friend may have only the outlines of earlier batches
 	KindLater     = FirstKind - 1 // begins a batch of imported records
 
 	// FirstKind is the lowest kind that is free for the log's users.
@@ -75,7 +75,7 @@ type Batch struct {
 	Trims  bool
 	Later  bool          // see Import.AppendLater and copier.postpone
 	Ahead  bool          // see Log.AppendAhead
-	Lack   Lack          // see outline.go
+	Hollow bool          // it is only an outline; see outline.go
 	Judges bool          // some record in it does
 	branch uint8         // see Key
 	Body   []byte        // until it is Kept
@@ -90,8 +90,7 @@ type Batch struct {
 
 // Rare is what few batches have.
 type Rare struct {
-	Skew  time.Duration // see Home.Skew
-	Fills *Batch        // the outline whose place it takes, once it is synced
+	Skew time.Duration // see Home.Skew
 
 	// Of a trim: where its records were before, and the friends that may still hold them there.
 	From    Span

@@ -2,7 +2,7 @@ package batch
 
 import (
 	"bytes"
-	"slices"
+	"encoding/binary"
 	"testing"
 
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -15,21 +15,16 @@ func FuzzOutline(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b := &Batch{Run: mark.Run{Mark: mark.Mark{Place: 9, Boot: 1}, Last: 10}}
-		b.Split(data)
-		if b.Rejoin(data, text); len(data) == 0 || len(data) > Largest || len(Padded(data)) == 0 || data[0] == KindStub {
+		b.IsOutline(data)
+		if b.Rejoin(data, text); len(data) == 0 || len(data) > Largest {
 			return
 		}
-		var cargo Cargo
-		cargo.Add(Record{Mark: mark.Mark{Place: 3, Boot: 1}, Data: data})
-		body := AppendRecord(Header{}.Append(nil, b.Mark), mark.Mark{}, b.Mark, data)
-		body, _ = cargo.Append(AppendRecord(body, mark.Mark{}, b.Mark, append([]byte{PouchKind}, text...)), b.Mark)
-		outline, bulk := b.Split(body)
-		alike := func(whole, stub Record) bool {
-			padded, n := Padded(stub.Data), min(outlined(whole.Data), len(whole.Data))
-			return whole.Mark == stub.Mark && len(padded) == len(whole.Data) && bytes.Equal(padded[:n], whole.Data[:n])
+		with := func(record []byte) []byte {
+			return AppendRecord(Header{}.Append(nil, b.Mark), mark.Mark{}, b.Mark, record)
 		}
-		if !bytes.Equal(b.Rejoin(outline, bulk), body) || !slices.EqualFunc(slices.Collect(b.Records(body)), slices.Collect(b.Records(outline)), alike) {
-			t.Errorf("%q has the outline %q", body, outline)
+		outline := with(append(binary.AppendUvarint([]byte{KindStub}, uint64(len(data)-1)), data[0]))
+		if body := b.Rejoin(outline, data[1:]); !b.IsOutline(outline) || !bytes.Equal(body, with(data)) {
+			t.Errorf("the outline %q gives %q", outline, body)
 		}
 	})
 }

@@ -198,8 +198,7 @@ func (c *catchUp) advance(m moment) (out []*request) {
 		if c.postpone(m) {
 			return nil
 		}
-		c.chooseOutlines(m.now)
-		out = c.plan(m.now, friends, c.unwanted(), m.unwritten)
+		out = append(c.plan(m.now, friends, c.unwanted(), m.unwritten), c.seekBulk(m)...)
 		if !m.idle || c.listenUntil != 0 || c.friendless() || slices.ContainsFunc(friends, c.awaits) {
 			return out
 		}

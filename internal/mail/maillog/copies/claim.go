@@ -42,8 +42,7 @@ func (s *Secrets) signedMark(signed string) (list string, m mark.Mark) {
 func (fs *Friends) withSignature(r *request, m *keeper.Message) []*keeper.Message {
 	f := r.to
 	dropsProof := m.Verb == keeper.Drop && r.highest.Less(m.Floor)
-	_, _, two := m.Parts()
-	unreadable := (two || len(m.Patches) > 0) && !f.signed // to an earlier release, which an image from before this boot may have
+	unreadable := len(m.Patches) > 0 && !f.signed // to 891f273, which an image from before this boot may have
 	if fs.stance.phase != open && m.Verb == keeper.Friends {
 		listed := *m
 		listed.Friends = fs.secrets.withGist(m.Friends, fs.gist(m.Safe))

@@ -65,7 +65,6 @@ type Copier struct {
 	repairs    uint64        // see Repairs
 	untold     bool          // see watchTold
 
-	filler
 	outcomeLasts func(number mark.Mark) bool // see WatchOutcomes
 
 	unhurried unhurried
@@ -90,7 +89,6 @@ func (c *Copier) hear(f *friend, m *keeper.Message) {
 	if f.stale && !c.freed {
 		c.replaced |= f.bit
 	}
-	c.seekBulkAt(f)
 	c.passed, c.lostCopies = mark.Max(c.passed, m.Safe), c.lostCopies || !m.Whole || m.Friends != c.roster.list || len(c.friends.former) > 0
 }
 
@@ -427,7 +425,7 @@ func (c *Copier) handOut(now time.Duration, ready uint64, from mark.Mark, first,
 		}
 		for bits.OnesCount64(b.Holders&^away|b.Awaited&ready) < wanted {
 			f, _ := c.soonest(now, b, ready)
-			if f == nil || wanted > 1 && b.Lack == batch.Awaited {
+			if f == nil {
 				c.skipped = mark.Min(cmp.Or(c.skipped, b.Key()), b.Key())
 				break
 			}

@@ -1,7 +1,6 @@
 package copies
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,9 +13,9 @@ import (
 // A source is what one friend has answered in a catch-up, in its present session.
 type source struct {
 	held   []keeper.Holding
-	synced int       // so many of those, from the first on
-	marks  mark.Set  // of all
-	first  mark.Mark // of those
+	synced int      // so many of those, from the first on
+	marks  mark.Set // of all
+	sought mark.Set // see seekBulk
 	// Indexes in held: the node has all before the one, and has considered fetching all before the other.
 	lacking, considered int
 }
@@ -27,27 +26,14 @@ type fetcher struct {
 	claimed   mark.Set // found, or being fetched in good time
 	reshareAt time.Duration
 	lacking   int64 // about the bytes that are still to come, as of then
-
-	outlines bool     // will do; see chooseOutlines
-	seen     mark.Set // found, at least in outline
-	bare     mark.Set // a friend has only their outlines
 }
 
 func (s *fetcher) offer(f *friend, answer *keeper.Message) {
 	from := &source{held: slices.Concat(answer.Held, answer.Unsynced), synced: len(answer.Held)}
 	for _, h := range from.held {
 		from.marks.Add(h.Run)
-		from.first = mark.Min(cmp.Or(from.first, h.Mark), h.Mark)
 	}
 	s.sources[f], s.reshareAt = from, 0
-}
-
-// lookAgain is for a change in what is wanted.
-func (s *fetcher) lookAgain() {
-	s.reshareAt = 0
-	for _, from := range s.sources {
-		from.lacking = 0
-	}
 }
 
 // withdraw is for a friend whose answer no longer counts.
@@ -67,7 +53,7 @@ func (s *fetcher) plan(now time.Duration, friends []*friend, found mark.Set, unw
 	for _, f := range friends {
 		busy := len(f.fetching) > 0
 		f.fetching = slices.DeleteFunc(f.fetching, func(r *request) bool {
-			if !found.Covers(r.Run) && !(r.Outlines && s.seen.Covers(r.Run)) {
+			if r.forBulk || !found.Covers(r.Run) {
 				return false
 			}
 			f.unfetched -= r.size
@@ -97,7 +83,7 @@ func (s *fetcher) plan(now time.Duration, friends []*friend, found mark.Set, unw
 				gap.Last = h.Last
 				s.claimed.Add(gap)
 			}
-			out = append(out, f.book(now, &request{Message: keeper.Message{Verb: keeper.Fetch, Run: gap, Outlines: s.outlines && !s.seen.Has(gap.Mark)}, size: max(h.Bytes, batch.Overhead)}))
+			out = append(out, f.book(now, &request{Message: keeper.Message{Verb: keeper.Fetch, Run: gap}, size: max(h.Bytes, batch.Overhead)}))
 		}
 	}
 	return out

@@ -139,8 +139,8 @@ func (fs *Friends) Asked(now time.Duration, name identity.Name, question *keeper
 		f.life = question.Life
 		fs.askAgain(now, f)
 	case f.answered && !f.owes():
-		f.check(now)
-		fs.dirty = true
+		f.moved(now)
+		f.probe, f.checking, fs.dirty = true, true, true
 	}
 }
 
@@ -242,9 +242,7 @@ func (fs *Friends) post(now time.Duration, requests []*request) {
 			if batch.Blanked(body) {
 				r.Patches, r.spared, r.batch.Enclosed = nil, 0, r.batch.Enclosed&^r.to.bit
 			}
-			if r.Patches == nil && r.to.hasRoom(batch.Largest) { // two parts are a little larger
-				m = fs.secrets.sealInParts(r.batch, body)
-			} else if m = fs.secrets.sealBatch(r.Run, body); r.Patches != nil {
+			if m = fs.secrets.sealBatch(r.Run, body); r.Patches != nil {
 				m, r.whole, r.Patches = fs.secrets.cut(m, body, r.Patches, r.spared == 0), m, nil
 			}
 		}

@@ -3,6 +3,7 @@ package copies
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -104,13 +105,14 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 		g.closeAtBoot(now, "the store was damaged")
 	case g.disk.Regained(found):
 		g.closeAtBoot(now, "a damaged part of the store can be read again")
+	case slices.ContainsFunc(g.row.Batches, func(b *batch.Batch) bool { return b.Hollow }):
+		g.closeAtBoot(now, "an earlier catch-up left some of its history at them")
 	}
 }
 
 func (g *Guard) makeLog(found *local.Scan) {
 	g.adopt(found.Findings)
 	g.copier.restart(g.state.Alone)
-	g.copier.findHollows()
 }
 
 // Behind reports whether the log is catching up.
@@ -224,8 +226,7 @@ func (g *Guard) Flush(now time.Duration, heldOff, replaying bool) (next time.Dur
 	case g.phase == starting && !g.needsAWitness():
 		g.lookAt = g.opensAt()
 	case g.Open():
-		fillAt := g.copier.fill(now, func() bool { return g.host.Room().Free > 0 })
-		if g.lookAt = min(fillAt, g.copier.flush(now, replaying)); g.copier.holdsOff != heldOff {
+		if g.lookAt = g.copier.flush(now, replaying); g.copier.holdsOff != heldOff {
 			g.lookAt = now + 1 // for the users to see that
 		}
 	case g.catchUp != nil && !g.unproven:

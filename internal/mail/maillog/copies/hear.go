@@ -43,8 +43,6 @@ func (g *Guard) hear(now time.Duration, f *friend, m keeper.Message) {
 		g.hearBatch(f, &m)
 	case m.Verb == keeper.Batch && g.catchUp == nil && f.peeks(m.Run):
 		f.hearParcel(&m)
-	case m.Verb == keeper.Batch && g.phase == open:
-		g.copier.hearBulk(now, f, &m)
 	}
 }
 
@@ -116,9 +114,7 @@ func (g *Guard) hearBatch(f *friend, m *keeper.Message) {
 		g.catchUp.damaged(f)
 		return
 	}
-	if _, _, two := m.Parts(); !two && b.IsOutline(body) {
-		g.catchUp.bare.Add(m.Run)
-	}
+	f.sent(m.Run)
 	if g.catchUp.Found.Add(b, body, true) {
 		b.Body = body
 		g.disk.Add(b)

@@ -86,7 +86,6 @@ func (c *Copier) spared(now time.Duration, f *friend, b *batch.Batch) (bytes int
 
 // copyFor returns the request by which a friend gets a batch.
 func (c *Copier) copyFor(now time.Duration, f *friend, b *batch.Batch) *request {
-	c.noteOutlined(f, b)
 	r := &request{batch: b, spared: c.spared(now, f, b)}
 	c.patches(now, f, b, func(p *keeper.Patch) { r.Patches = append(r.Patches, *p) })
 	if b.Enclosed &^= f.bit; b.Rare().Staged != nil {

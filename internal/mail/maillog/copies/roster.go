@@ -81,7 +81,6 @@ type roster struct {
 	spreadUntil time.Duration
 
 	stragglers uint64 // see Guard.seekStragglers
-	sought     uint64 // they may have bulk that the disk lacks
 }
 
 func (r *roster) friend(name identity.Name) *friend {
@@ -120,7 +119,7 @@ func (r *roster) wanted(now time.Duration, f *friend) bool {
 	switch {
 	case f.givenUp: // see Guard.reprieve
 		return f.up && !f.met
-	case f.up || r.everyone || (r.stragglers|r.sought)&f.bit != 0:
+	case f.up || r.everyone || r.stragglers&f.bit != 0:
 		return true
 	}
 	return !f.dropped && (r.allFull || f.answered && !f.whole || f.owes() && now < f.askUntil || now < r.spreadUntil && f.highest.Less(r.spread))

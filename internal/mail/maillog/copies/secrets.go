@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -68,33 +69,13 @@ func (s *Secrets) sealBatch(run mark.Run, body []byte) *keeper.Message {
 	return &keeper.Message{Verb: keeper.Batch, Run: run, Sealed: s.cipher.Seal(nil, nonce(run), body, named)}
 }
 
-// sealInParts is sealBatch, but lets the friend send the outline alone if that is worth it.
-func (s *Secrets) sealInParts(b *batch.Batch, body []byte) *keeper.Message {
-	outline, bulk := b.Split(body)
-	if len(bulk) < leastBulk {
-		return s.sealBatch(b.Run, body)
-	}
-	outline = s.seal('o', outline, b.Run.Append(nil, mark.Mark{})...)
-	return &keeper.Message{Verb: keeper.Batch, Run: b.Run, Sealed: keeper.InTwoParts(outline, s.seal('O', bulk, outline...))}
-}
-
-func (s *Secrets) openParts(run mark.Run, outline, bulk []byte) ([]byte, error) {
-	r := s.open('o', outline, run.Append(nil, mark.Mark{})...)
-	body := r.Rest()
-	if r.Err() == nil && len(bulk) > 0 {
-		r = s.open('O', bulk, outline...)
-		body = (&batch.Batch{Run: run}).Rejoin(body, r.Rest())
-	}
-	return append([]byte{0}, body...), r.Err()
-}
-
 // OpenBatch returns the body of a friend's copy, or its outline, if its seal is genuine.
 func (s *Secrets) OpenBatch(m *keeper.Message) ([]byte, error) {
 	if keeper.IsParcel(m.Run.Mark) {
 		return slices.Clone(m.Sealed), nil // each of its facts has its own seal
 	}
-	if outline, bulk, two := m.Parts(); two {
-		return s.openParts(m.Run, outline, bulk)
+	if parts, two := bytes.CutPrefix(m.Sealed, []byte(twoParts)); two {
+		return s.openParts(m.Run, parts)
 	}
 	named := m.Run.Append(nil, mark.Mark{})
 	body, err := s.cipher.Open(nil, nonce(m.Run), s.mend(m), named)

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 func TestOnlyTheOwnerOpensABatchAndOnlyInItsPlace(t *testing.T) {
@@ -40,24 +41,24 @@ func TestABlankedBatchHasANonceOfItsOwn(t *testing.T) {
 
 func TestBulkOpensOnlyWithItsOwnOutline(t *testing.T) {
 	owner, b := NewSecrets(identity.NewKeys(identity.Seed{1})), &batch.Batch{Run: mark.Run{Mark: mark.Mark{Place: 1, Boot: 1}, Last: 2}}
-	with := func(letter string) []byte {
-		body := batch.AppendRecord(batch.Header{}.Append([]byte{0}, b.Mark), mark.Mark{}, b.Mark, append([]byte{batch.LetterKind}, letter...))
-		return batch.AppendRecord(body, mark.Mark{}, b.Mark, bytes.Repeat([]byte{batch.PouchKind}, 3000))
+	with := func(letter string, sheet ...byte) []byte {
+		body := batch.AppendRecord(batch.Header{}.Append(nil, b.Mark), mark.Mark{}, b.Mark, append([]byte{batch.LetterKind}, letter...))
+		return batch.AppendRecord(body, mark.Mark{}, b.Mark, sheet)
+	}
+	sealed := func(letter string) []byte {
+		return owner.seal('o', with(letter, batch.KindStub, 4, 'g'), b.Run.Append(nil, mark.Mark{})...)
 	}
 	open := func(outline, bulk []byte) ([]byte, error) {
-		return owner.OpenBatch(&keeper.Message{Run: b.Run, Sealed: keeper.InTwoParts(outline, bulk)})
+		return owner.OpenBatch(&keeper.Message{Run: b.Run, Sealed: append(wire.AppendBytes([]byte("outline:"), outline), bulk...)})
 	}
-	outline, bulk, _ := owner.sealInParts(b, with("need insulin")).Parts()
-	other, _, _ := owner.sealInParts(b, with("")).Parts()
-	if body, err := open(outline, bulk); err != nil || !bytes.Equal(body, with("need insulin")) {
+	outline := sealed("need insulin")
+	bulk := owner.seal('O', []byte("oods"), outline...)
+	if body, err := open(outline, bulk); err != nil || !bytes.Equal(batch.Unpadded(body), with("need insulin", []byte("goods")...)) {
 		t.Errorf("both parts give %q, %v", body, err)
 	}
-	if body, err := open(outline, nil); err != nil || len(body) > 100 || !b.IsOutline(body) || !bytes.Contains(body, []byte("insulin")) {
-		t.Errorf("the outline gives %q, %v", body, err)
-	}
-	_, mixed := open(other, bulk)
+	_, mixed := open(sealed(""), bulk)
 	_, cut := open(outline, bulk[:len(bulk)-1])
-	if _, changed := open(outline[1:], nil); mixed == nil || cut == nil || changed == nil {
+	if _, changed := open(outline[1:], bulk); mixed == nil || cut == nil || changed == nil {
 		t.Error(mixed, cut, changed)
 	}
 }

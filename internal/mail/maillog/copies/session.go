@@ -59,7 +59,6 @@ type session struct {
 	spared    int        // of those, what patches save its link
 	fetching  []*request // whose batches the node still lacks
 	unfetched int        // their bytes
-	filling   filling
 	pace      pace
 	staging
 
@@ -82,6 +81,7 @@ type request struct {
 	highest      mark.Mark       // that the friend has synced once it is done
 	dueAt        time.Duration   // if its link were all that counted
 	late         bool            // another friend was asked too
+	forBulk      bool            // see seekBulk
 }
 
 // restart begins a new session. What the friend was known to hold stands until it answers.
@@ -116,14 +116,6 @@ func (f *friend) timeoutAt(now time.Duration) time.Duration {
 func (f *friend) moved(now time.Duration) {
 	f.movedAt, f.silences = now, 0
 	f.retryAt = f.timeoutAt(now) + firstRetry
-}
-
-// check has the friend owe a reply; see checking.
-func (f *friend) check(now time.Duration) {
-	if !f.owes() {
-		f.moved(now)
-	}
-	f.probe, f.checking = true, true
 }
 
 // book counts a request as made.
@@ -253,7 +245,7 @@ func (f *friend) nextFrame(now time.Duration, life uint32) (frame keeper.Frame, 
 	if f.probe {
 		frame.Kind, f.probe = keeper.Probe, false
 	}
-	if n := len(f.requests); n > 0 && (f.requests[0].batch != nil || f.requests[n-1].batch != nil) || len(f.fetching)+len(f.filling.asked)+len(f.pieces) > 0 {
+	if n := len(f.requests); n > 0 && (f.requests[0].batch != nil || f.requests[n-1].batch != nil) || len(f.fetching)+len(f.pieces) > 0 {
 		class = post.Keeping
 	}
 	return frame, class, true

@@ -21,7 +21,7 @@ type sieve struct {
 
 // unwanted returns what need not be fetched.
 func (c *catchUp) unwanted() mark.Set {
-	all := c.sufficient()
+	all := slices.Clone(c.Found.Marks)
 	for _, run := range c.skipped {
 		all.Add(run)
 	}
@@ -57,9 +57,9 @@ func (c *catchUp) sift() (done bool) {
 }
 
 func (c *catchUp) skip(needless func(keeper.Holding) bool) {
-	c.skipped = nil
-	c.lookAgain()
+	c.skipped, c.reshareAt = nil, 0
 	for _, from := range c.sources {
+		from.lacking = 0
 		for _, h := range from.held {
 			if needless(h) {
 				c.skipped.Add(h.Run)

@@ -89,9 +89,9 @@ func (c *Copier) Keepers() (names []identity.Name) {
 	return names
 }
 
-// Covered reports whether each batch is whole, Kept and at a friend that is not away, and the friends in reach need nothing more.
+// Covered reports whether each batch is Kept and at a friend that is not away, and the friends in reach need nothing more.
 func (c *Copier) Covered() bool {
-	if !c.logIsOpen() || c.row.Backlog > 0 || c.firstAwaited() != nil || c.roster.those(func(f *friend) bool { return f.up && f.owes() || f.answered && !f.whole }) != 0 {
+	if !c.logIsOpen() || c.row.Backlog > 0 || c.roster.those(func(f *friend) bool { return f.up && f.owes() || f.answered && !f.whole }) != 0 {
 		return false
 	}
 	return !slices.ContainsFunc(c.row.Batches, func(b *batch.Batch) bool { return b.Holders&^c.roster.away[0] == 0 })

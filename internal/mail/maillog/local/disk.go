@@ -19,7 +19,6 @@ type Disk struct {
 	Replace   map[uint64][]byte // for one write, with no retry; see [disk.Write]
 	Boots     past.Lineage      // of the present term
 	Moving    []*batch.Batch    // to the end of the disk, until that is synced
-	Refilled  bool              // set when a Fill is synced, for whoever clears it
 	Filling   *batch.Batch      // the last batch, while it can take more records
 	FillUntil time.Duration     // that batch alone is no cause for a write before this
 
@@ -74,13 +73,6 @@ func (d *Disk) ResetAge(now time.Duration) { d.began = now }
 // Add has a batch written.
 func (d *Disk) Add(b *batch.Batch) {
 	d.unwritten, d.unsynced = append(d.unwritten, b), d.unsynced+b.Size
-}
-
-// Fill has the whole of a batch written, of which the disk has the outline. The row has it once it is synced.
-func (d *Disk) Fill(outline *batch.Batch, body []byte) {
-	b := &batch.Batch{Run: outline.Run, Body: body, Size: len(body) + batch.Overhead}
-	b.SetRare().Fills = outline
-	d.Add(b)
 }
 
 // Grew says that the last batch has so many more bytes.
@@ -170,11 +162,12 @@ func (d *Disk) Commit(now time.Duration, behind, provisional bool) (next time.Du
 		d.stateSize = len(change.Append[0])
 	}
 	c.firstIndex = index + uint64(len(change.Append))
+	kind := byte(writtenOnDisk)
+	if behind {
+		kind = fetchedOnDisk
+	}
 	for size := 0; len(c.batches) < len(d.unwritten) && size < commitSize; {
-		b, kind := d.unwritten[len(c.batches)], byte(writtenOnDisk)
-		if behind || b.Rare().Fills != nil {
-			kind = fetchedOnDisk
-		}
+		b := d.unwritten[len(c.batches)]
 		c.batches, change.Append, size = append(c.batches, b), append(change.Append, encodeOnDisk(kind, b.Run, b.Body)), size+b.Size
 	}
 	d.inFlight, d.Filling, d.dropBelow, d.droppedAlone = c, nil, 0, false
@@ -199,15 +192,10 @@ func (d *Disk) Synced(now time.Duration, err error, behind bool) {
 	}
 	for i, b := range c.batches {
 		b.Index, d.unsynced = c.firstIndex+uint64(i), d.unsynced-b.Size
-		outline := b.Rare().Fills
-		switch d.Refilled = d.Refilled || outline != nil; {
-		case behind:
+		if behind {
 			b.Body = nil
-		case outline == nil:
+		} else {
 			d.row.Places[batch.Durable] = b.Last
-		case outline.Lack.MayCome():
-			d.row.Bytes, d.lastRead = d.row.Bytes+b.Size-outline.Size, nil
-			outline.Index, outline.Size, outline.Lack = b.Index, b.Size, batch.NoLack
 		}
 	}
 	clear(d.unwritten[:len(c.batches)])

@@ -84,7 +84,7 @@ func (s *Findings) Add(b *batch.Batch, body []byte, fetched bool) bool {
 			f.carry(record.Mark)
 		}
 		if record.Data[0] == batch.KindStub {
-			if b.Lack = batch.Awaited; s.outlines == nil {
+			if b.Hollow = true; s.outlines == nil {
 				s.outlines = map[mark.Mark]*Finding{}
 			}
 			s.outlines[b.Mark] = f

@@ -1,0 +1,313 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+const manyNotes = 100
+
+func nthNote(key mail.NoteKey) mail.Note {
+	return mail.Note{Key: key, Data: bytes.Repeat([]byte{byte(key + 1)}, 9000)}
+}
+
+func (w *towns) notes() (notes []mail.Note, err error) {
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		keys, _ := n.NoteKeys(now)
+		notes, err = n.Notes(now, keys)
+	})
+	for _, note := range notes {
+		if !bytes.Equal(note.Data, nthNote(note.Key).Data) {
+			w.t.Fatalf("note %d has changed", note.Key)
+		}
+	}
+	return notes, err
+}
+
+func (w *towns) getsNotes(want int) {
+	w.t.Helper()
+	w.within(5*time.Minute, "home to be covered", func() bool { return w.Node("home").Status().Mail.Covered })
+	if notes, err := w.notes(); len(notes) != want || err != nil {
+		w.t.Fatalf("it has %d notes, and not %d: %v", len(notes), want, err)
+	}
+}
+
+func (w *towns) dropsNotesFrom(first int) {
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		keys, _ := n.NoteKeys(now)
+		slices.Sort(keys)
+		n.ChangeNotes(now, keys[first:], nil, func(error) {})
+	})
+}
+
+// withNotes gives home more of them than its links carry in a minute.
+func withNotes(t *testing.T, friends int) *towns {
+	w := twoTowns(t, 1, friends, 64)
+	for key := range mail.NoteKey(manyNotes) {
+		w.Do("home", func(n *node.Node, now time.Duration) {
+			n.ChangeNotes(now, nil, []mail.Note{nthNote(key)}, func(error) {})
+		})
+		w.Run(2 * time.Second)
+	}
+	w.covered("home")
+	return w
+}
+
+func fetchesItsNotes(t *testing.T, friends int) *towns {
+	w := withNotes(t, friends)
+	w.restart("home", w.Wipe)
+	w.Run(5 * time.Second)
+	return w
+}
+
+func TestNotesHoldUpNoCatchUp(t *testing.T) {
+	knownissue.Expect(t, "The page's history and carried mail slow a catch-up")
+	w := withNotes(t, 2)
+	w.lose("home", w.Wipe)
+}
+
+func TestAFaultInACatchUpTakesNoNotes(t *testing.T) {
+	for name, meanwhile := range map[string]func(w *towns){
+		"power cut":            func(w *towns) { w.CutPower("home"); w.Start("home") },
+		"lost disk":            func(w *towns) { w.restart("home", w.Wipe) },
+		"a friend's lost disk": func(w *towns) { w.restart("h1", w.Wipe) },
+		"a friend is off":      func(w *towns) { w.Kill("h1"); w.Run(5 * time.Minute); w.Start("h1") },
+		"friends are off for long": func(w *towns) {
+			w.each(w.Kill, "h1", "h2")
+			w.Run(time.Hour)
+			w.each(w.Start, "h1", "h2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := fetchesItsNotes(t, 2)
+			w.Run(10 * time.Second)
+			meanwhile(w)
+			if _, err := w.notes(); !errors.Is(err, mail.ErrCatchingUp) || w.Node("home").Status().Mail.Covered {
+				t.Fatalf("it is covered without its notes, or they give %v", err)
+			}
+			w.getsNotes(manyNotes)
+			w.restart("home")
+			w.getsNotes(manyNotes)
+		})
+	}
+}
+
+func TestAFriendThatLosesItsDiskInACatchUpGetsAllNotes(t *testing.T) {
+	w := fetchesItsNotes(t, 2)
+	w.Kill("h2")
+	w.restart("h1", w.Wipe)
+	w.Run(2 * time.Minute)
+	w.Start("h2")
+	w.getsNotes(manyNotes)
+	w.wipeTogether("home", "h2")
+	w.getsNotes(manyNotes)
+}
+
+func TestNotesThatNoFriendHasAreNotWaitedFor(t *testing.T) {
+	w := fetchesItsNotes(t, 1)
+	w.restart("h1", w.Wipe)
+	w.opens("home")
+	fetched, _ := w.notes()
+	w.getsNotes(len(fetched))
+	w.restart("home")
+	w.getsNotes(len(fetched))
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+}
+
+// fetchesItsPouch has h1 lose a disk with a pouch that takes minutes to cross its links.
+func fetchesItsPouch(t *testing.T) (*towns, []string) {
+	w := twoTowns(t, 1, 2, 1000)
+	w.CutPower("clinic")
+	var labels []string
+	for i := range 4 {
+		labels = append(labels, fmt.Sprint("m", i))
+		w.entrusts(byCourier(labels[i], 60_000))
+	}
+	w.covered("h1")
+	w.CutPower("h2")
+	for _, friend := range w.linked("h1") {
+		w.Change("h1", friend, func(c *radio.Conditions) { c.KbitPerS = 16 })
+	}
+	w.restart("h1", w.Wipe)
+	return w, labels
+}
+
+func TestPouchesHoldUpNoCatchUp(t *testing.T) {
+	knownissue.Expect(t, "The page's history and carried mail slow a catch-up")
+	w, _ := fetchesItsPouch(t)
+	w.opens("h1")
+}
+
+func TestACourierFetchesItsPouchOverSlowLinks(t *testing.T) {
+	w, labels := fetchesItsPouch(t)
+	w.Run(resumption)
+	if s := w.Node("h1").Status().Mail; s.Covered || s.Carrying != 0 {
+		t.Errorf("without the pouch, it says %+v", s)
+	}
+	w.within(5*time.Minute, "h1 to open", func() bool { return w.Node("h1").Status().Mail.CaughtUp })
+	w.turnOf("clinic", 0)
+	w.reads(20*time.Minute, labels...)
+}
+
+func TestAFriendThatIsMetAloneGivesAllAtOnce(t *testing.T) {
+	w := fetchesItsNotes(t, 2)
+	w.Kill("h2")
+	w.restart("home", w.Wipe)
+	w.Run(5 * time.Minute)
+	w.Start("h2")
+	w.within(resumption, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	if notes, err := w.notes(); len(notes) != manyNotes {
+		t.Errorf("it has %d notes: %v", len(notes), err)
+	}
+}
+
+func TestNotesOutlastTheOnlyFriendThatHadTheirTrim(t *testing.T) {
+	w := fetchesItsNotes(t, 2)
+	w.getsNotes(manyNotes)
+	w.Kill("h2")
+	w.dropsNotesFrom(10)
+	w.Run(5 * time.Minute)
+	w.restart("home", w.Wipe, func(identity.Name) { w.Start("h2") })
+	w.within(10*time.Minute, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	w.restart("h1", w.Wipe)
+	w.getsNotes(10)
+}
+
+func TestASmallDiskIsFreedAfterACatchUpWhileAFriendIsAway(t *testing.T) {
+	w := fetchesItsNotes(t, 2)
+	w.within(5*time.Minute, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	w.Kill("h2")
+	w.restart("h1", w.Wipe)
+	w.IgnoreInbox("clinic", false)
+	w.Disk("home").SetFree(3 << 20)
+	w.takesMoreThanFits()
+	w.Start("h2")
+	w.Run(30 * time.Minute) // for the second copies
+	w.getsNotes(manyNotes)
+}
+
+func TestNotesOutlastAFriendsDiskThatIsMissingForLong(t *testing.T) {
+	w := fetchesItsNotes(t, 1)
+	w.mountLate("h1", func() { w.Run(2 * time.Hour) })
+	w.getsNotes(manyNotes)
+}
+
+// takesMoreThanFits sends more than the disk holds, each as soon as there is room. The notes take minutes to cross a link.
+func (w *towns) takesMoreThanFits() {
+	w.t.Helper()
+	for _, label := range labels("n", 1, 170) {
+		w.within(5*time.Minute, "home to have room", func() bool { return !w.Node("home").Status().Mail.DiskFull })
+		w.become(2*resumption, "delivered", w.write(20_000, label)...)
+	}
+}
+
+func TestFreedMailHoldsUpNoCatchUp(t *testing.T) {
+	knownissue.Expect(t, "Freed mail can slow a catch-up")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.flood(4000, func(i int) mail.Offer { return labelled("clinic", fmt.Sprint("m", i), 0) })
+	w.covered("home")
+	for i := 0; w.Node("h1").Status().Mail.KeptBytes < 300_000; i++ {
+		w.become(resumption, "delivered", w.write(10_000, fmt.Sprint("photo", i))...)
+	}
+	w.Change("home", "h1", func(c *radio.Conditions) { c.KbitPerS = 64 })
+	w.restart("home", w.Wipe)
+	w.within(resumption, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+}
+
+// Each fault comes while the notes are still on their way back, and leaves them on some disk.
+func TestDrawnFaultsTakeNoNotesThatAreYetToCome(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, 89} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, dice := fetchesItsNotes(t, 2), rand.New(rand.NewPCG(seed, 0))
+			for range 6 {
+				w.Run(time.Duration(dice.IntN(20_000)) * ms)
+				name := []identity.Name{"home", "home", "h1", "h2"}[dice.IntN(4)]
+				w.CutPower(name)
+				if name != "h2" && dice.IntN(2) == 0 {
+					w.Wipe(name)
+				}
+				w.Run(time.Duration(dice.IntN(50_000)) * ms)
+				w.Start(name)
+			}
+			w.getsNotes(manyNotes)
+			w.Run(10 * time.Minute) // for the second copies
+			w.wipeTogether("home", "h2")
+			w.getsNotes(manyNotes)
+		})
+	}
+}
+
+func TestAPassingFaultTakesNoNotesThatAreYetToCome(t *testing.T) {
+	for name, fault := range map[string]func(w *towns){
+		"a friend's late disk": func(w *towns) { w.mountLate("h1", func() {}) },
+		"a late disk, and a log worth trimming": func(w *towns) {
+			w.lose("h1", w.Snapshot, w.Wipe)
+			w.Run(2 * resumption)
+			w.IgnoreInbox("clinic", false)
+			for _, label := range labels("m", 1, 100) {
+				w.become(resumption, "delivered", w.write(20_000, label)...)
+			}
+			w.lose("h1", w.Rollback)
+			w.Run(10 * time.Minute) // it lacks those 2 MB too
+		},
+		"a full disk": func(w *towns) {
+			w.Run(10 * time.Second)
+			w.Disk("home").SetFree(0)
+			w.Run(resumption)
+			w.Disk("home").SetFree(1 << 30)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := fetchesItsNotes(t, 1)
+			fault(w)
+			w.getsNotes(manyNotes)
+		})
+	}
+}
+
+func TestNotesThatAreErasedAsACatchUpEndsLeaveTheDisk(t *testing.T) {
+	w, last := fetchesItsNotes(t, 1), nthNote(manyNotes - 1).Data[:100]
+	w.within(5*time.Minute, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	w.dropsNotesFrom(manyNotes - 1)
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+	w.getsNotes(manyNotes - 1)
+	w.Run(resumption)
+	for i, end := w.Disk("home").Span(disk.Own); i < end; i++ {
+		if bytes.Contains(w.Disk("home").Read(disk.Own, i), last) {
+			t.Fatal("the disk has it")
+		}
+	}
+}
+
+func TestAnErasureTakesThePiecesOfANoteThatWasHalfFetched(t *testing.T) {
+	w := fetchesItsNotes(t, 1)
+	w.lose("h1", w.Wipe)
+	w.opens("home")
+	fetched, _ := w.notes()
+	onDisk := func() bool {
+		_, found := w.held("home", disk.Own, string(nthNote(mail.NoteKey(len(fetched))).Data[:100]))
+		return found
+	}
+	if !onDisk() {
+		t.Fatal("no note is torn")
+	}
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+	if w.Run(resumption); onDisk() {
+		t.Error("the disk has it")
+	}
+}
