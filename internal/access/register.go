@@ -46,6 +46,7 @@ type Register struct {
 	entries map[Pass]entry
 	present map[Pass]string // nil until the folder is seen
 	unread  func(place string) bool
+	newest  map[string]Pass // by a person's place, the one that this process has numbered, and no earlier run can have replaced
 
 	loaded, learnt bool
 	logListsAll    bool // those in force too
@@ -134,7 +135,7 @@ func (r *Register) change(f func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.entries == nil {
-		r.entries = map[Pass]entry{}
+		r.entries, r.newest = map[Pass]entry{}, map[string]Pass{}
 	}
 	if f(); r.present == nil {
 		return
@@ -150,7 +151,7 @@ func (r *Register) change(f func()) {
 		case e.turns == 0 && r.logListsAll && e.place == RestoredEarly:
 			e.turns = 1
 		case strings.HasPrefix(place, OfPerson):
-			e.turns = r.turnsAt(place, e)
+			e.turns = r.turnsAt(place, pass, e)
 		case e.turns == 0 && listsAll:
 			e.turns = 2
 		}
@@ -164,7 +165,7 @@ func (r *Register) change(f func()) {
 }
 
 // turnsAt is for a person's pass. The highest turns at her place are kept as those of a pass that no folder has.
-func (r *Register) turnsAt(place string, e entry) uint32 {
+func (r *Register) turnsAt(place string, pass Pass, e entry) uint32 {
 	counter := DigestOf("place " + place).Pass()
 	switch highest := r.entries[counter].turns; {
 	case !r.loaded || !r.learnt || e.revoked():
@@ -172,6 +173,9 @@ func (r *Register) turnsAt(place string, e entry) uint32 {
 	case e.turns == 0: // the date puts it above those that the log lacks for now
 		seconds := time.Now().Unix() - time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 		e.turns = max(highest+2, 2*uint32(min(max(0, seconds), 1<<30)))
+		r.newest[place] = pass
+	case e.turns < highest && r.newest[place] == pass:
+		e.turns = highest + 2
 	case e.turns < highest:
 		return e.turns | 1
 	}

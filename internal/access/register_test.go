@@ -139,7 +139,6 @@ func TestARenewalShutsOutALinkThatItsFolderNeverHad(t *testing.T) {
 func TestARenewalOutranksEarlierOnesThatTurnUpLate(t *testing.T) { renewalOutranks(t, "8") }
 
 func TestARenewalOutranksOneThatIsDatedAheadOfItsClock(t *testing.T) {
-	knownissue.Expect(t, "A person's new link can be voided by an older one")
 	renewalOutranks(t, "2000000000")
 }
 
@@ -152,6 +151,17 @@ func renewalOutranks(t *testing.T, number string) {
 	earlier.Load("1 " + number + " person-ana\n")
 	r.Load("")
 	if r.Learn(earlier.Missing(nil)); r.Revoked(2) {
+		t.Error(r.Text())
+	}
+	if old := started(t, map[Pass]string{1: OfPerson + "ana"}, earlier.Text(), r.Missing(nil)); !old.Revoked(1) {
+		t.Errorf("the older link's folder has\n%s", old.Text())
+	}
+}
+
+func TestARenewalOutranksOneThatIsDatedAheadAndTurnsUpAfterARestart(t *testing.T) {
+	knownissue.Expect(t, "A person's new link can be voided by an older one")
+	ahead, present := started(t, map[Pass]string{1: OfPerson + "ana"}, "1 2000000000 person-ana\n", nil), map[Pass]string{2: OfPerson + "ana"}
+	if r := started(t, present, "2 8 person-ana\n", ahead.Missing(nil)); r.Revoked(2) {
 		t.Error(r.Text())
 	}
 }

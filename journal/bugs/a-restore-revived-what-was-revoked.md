@@ -49,3 +49,21 @@ A tester found both, and the scripts are their tests.
 
 - `renewed_link_loses_to_the_one_it_replaced`. A renewal took its number from a log that lacked two earlier ones, which outranked it once a friend brought them back. The number is now at least the date: `TestARenewalOutranksEarlierOnesThatTurnUpLate`. A node with no date, or a clock that was set back, can still void the new link, and it must then be renewed again.
 - `backup_after_a_revoke_revives_an_old_token`. The revocation began the register, so a backup passed for one from after the upgrade. It now does so only once the log has ruled on the folder's passes.
+
+## An older link still won under a wrong clock
+
+- **Found by** a second reader.
+- **Cause.** Only the date put a renewal above those that a friend brought back later.
+- **Fix.** The process remembers which link it has numbered. No earlier run can have replaced that, so it gets a higher number when one turns up.
+- **Test.** `TestARenewalOutranksOneThatIsDatedAheadOfItsClock`. On real processes, `renewed_link_loses_to_the_one_it_replaced` with the older numbers set ahead in `revocations` gave 401 before and 200 after.
+- **Cost.** None.
+- **Two histories, if the node restarts first.** A node is restored twice from one backup, and each time gives up one of its two friends. One run renews the link to A, dated 200, and only friend F hears. The other renews it to B, dated 100, and only G hears. The friends restart, with clocks that cannot be trusted. Now the node starts with B in its folder, and F brings A.
+  In one past B came last, under a clock that was behind. In the other A came last, and the owner has put the first card back. Neither run heard of the other, so every disk has the same bytes, whatever it keeps. B is the newest link in the first past, and a lost phone's in the second. The node refuses it, which one more renewal mends.
+
+## Two histories for an edit by hand in a copy from before the upgrade
+
+1. Under 9ca07a8, the owner stops the node, writes token T and forward W, and copies the card. They are used, and leak. She takes both out, and upgrades. The card dies, and she copies the files back.
+2. She copies the card without them, and upgrades. The card dies, she copies the files back, and writes T and W.
+
+The copy's own `data/` never ran with either, and 9ca07a8 recorded nothing of what left its folder, so the folders and the friends' logs have the same bytes. A plain copy that ends with those two files gives the same times too. No program of this version has touched the folder.
+To take them gives the thief mail in the first past. No wait ends the doubt, and a question to the owner is what the refusal is: she answers by writing them again.
