@@ -8,13 +8,23 @@ import (
 	"harborline.example/voltmesh/client"
 )
 
+func hubAndClinic(t *testing.T) (authority place, hub *member) {
+	authority = newAuthority(t)
+	hub = enroll(authority, "hub")
+	befriend(hub, enroll(authority, "clinic"))
+	return authority, hub
+}
+
+func backUp(authority place) place {
+	backup := place{authority.t, authority.t.TempDir()}
+	check(authority.t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	return backup
+}
+
 func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
 	t.Parallel()
-	authority := newAuthority(t)
-	hub := enroll(authority, "hub")
-	befriend(hub, enroll(authority, "clinic"))
-	backup := place{t, t.TempDir()}
-	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	authority, hub := hubAndClinic(t)
+	backup := backUp(authority)
 	hub.do("announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
 
 	// The authority has gone back to its backup, and replaces the name again.
@@ -43,11 +53,8 @@ func replaceClinic(authority place, hub *member) *member {
 
 func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
 	t.Parallel()
-	authority := newAuthority(t)
-	hub := enroll(authority, "hub")
-	befriend(hub, enroll(authority, "clinic"))
-	backup := place{t, t.TempDir()}
-	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	authority, hub := hubAndClinic(t)
+	backup := backUp(authority)
 	var history string
 	for range 3 {
 		history += authority.do("network", "revoke", "clinic") + "\n" + authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")) + "\n"
@@ -70,11 +77,8 @@ func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
 
 func TestARestoredAuthoritysRevocationOutlastsTheKeysThatItForgot(t *testing.T) {
 	t.Parallel()
-	authority := newAuthority(t)
-	hub := enroll(authority, "hub")
-	enroll(authority, "clinic")
-	backup := place{t, t.TempDir()}
-	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	authority, hub := hubAndClinic(t)
+	backup := backUp(authority)
 	stolen := authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic"))
 	hub.do("announce", backup.do("network", "revoke", "clinic"))
 	if _, _, err := hub.try("", "announce", stolen); err == nil {
@@ -84,13 +88,11 @@ func TestARestoredAuthoritysRevocationOutlastsTheKeysThatItForgot(t *testing.T) 
 
 func TestARepeatedRevocationShutsOutForgottenKeysOnceItsNodeIsLinked(t *testing.T) {
 	t.Parallel()
-	authority := newAuthority(t)
-	hub, far := enroll(authority, "hub"), enroll(authority, "far")
+	authority, hub := hubAndClinic(t)
+	far := enroll(authority, "far")
 	befriend(hub, far)
-	befriend(hub, enroll(authority, "clinic"))
 	far.do("announce", authority.do("network", "revoke", "clinic"))
-	backup := place{t, t.TempDir()}
-	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	backup := backUp(authority)
 	hub.start()
 	replaceClinic(authority, hub).start()
 	hub.log.awaits(t, "the link to clinic is up")
@@ -102,11 +104,8 @@ func TestARepeatedRevocationShutsOutForgottenKeysOnceItsNodeIsLinked(t *testing.
 
 func TestAnAuthorityOverrulesWhatItIssuedWithAClockThatWasAhead(t *testing.T) {
 	t.Parallel()
-	authority := newAuthority(t)
-	hub := enroll(authority, "hub")
-	enroll(authority, "clinic")
-	backup := place{t, t.TempDir()}
-	check(t, os.CopyFS(backup.dir, os.DirFS(authority.dir)))
+	authority, hub := hubAndClinic(t)
+	backup := backUp(authority)
 	replace := func() string {
 		return backup.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic"))
 	}
@@ -115,4 +114,24 @@ func TestAnAuthorityOverrulesWhatItIssuedWithAClockThatWasAhead(t *testing.T) {
 	hub.refuses(remedy, "announce", replace())
 	backup.do(strings.Fields(remedy)...)
 	hub.do("announce", replace())
+}
+
+func TestARevocationShutsOutForgottenKeysThatAreDatedAfterIt(t *testing.T) {
+	t.Parallel()
+	authority, hub := hubAndClinic(t)
+	far := enroll(authority, "far")
+	befriend(hub, far)
+	backup := backUp(authority)
+	authority.do("network", "revoke", "clinic")
+	hub.start()
+	far.do("announce", backup.do("network", "revoke", "clinic")) // as if later, with a clock that is behind
+	thief := replaceClinic(authority, hub)
+	thief.start()
+	hub.log.awaits(t, "the link to clinic is up")
+	far.start()
+	hub.log.awaits(t, "has revoked clinic")
+	eventually(t, "those keys to be told", func() bool {
+		status, _, _ := thief.try("", "status")
+		return strings.Contains(status, "--generation 1 --after")
+	})
 }

@@ -37,7 +37,7 @@ func TestOnlyKeysOfTheHighestAndLatestNoticeHaveTheNameInAnyOrder(t *testing.T) 
 func TestLinesCarryTheirOwnDate(t *testing.T) {
 	signer, m := NewKeys(Seed{1}), replaced(1, "a", 1)
 	undated, revocation := m, IssueNotice(signer, "a", 0, PublicKeys{}).Dated(signer, 1)
-	m.Notice = m.Notice.Dated(signer, 2)
+	m.Notice = m.Notice.Following(revocation).Dated(signer, 2)
 	for _, want := range []Membership{m, undated} {
 		text := wrap(want.String()+" after "+revocation.String(), 40, "> ")
 		if got, err := ParseMembership(text); err != nil || got != want {
@@ -62,7 +62,7 @@ func TestLinesCarryTheirOwnDate(t *testing.T) {
 
 func FuzzDate(f *testing.F) {
 	signer, undated := NewKeys(Seed{1}), replaced(1, "a", 1).Notice
-	dated := undated.Dated(signer, 1)
+	dated := undated.Following(Notice{}).Dated(signer, 1)
 	f.Add(dated.Date.suffix())
 	f.Fuzz(func(t *testing.T, suffix string) {
 		if n, err := ParseNotice(undated.String() + suffix); err == nil && n != dated && n != undated && n.IssuedBy(signer.Public().Verify) {
@@ -81,5 +81,44 @@ func TestTheEarliestGenerationNeverFalls(t *testing.T) {
 	}
 	if set.Add(IssueNotice(signer, "a", 1, PublicKeys{})); set.Earliest("a") != 2 {
 		t.Error("revoked keys may return")
+	}
+}
+
+// An authority issues some notices, and then two copies of it go on, with any clocks.
+func TestKeysOutlastOnlyTheRevocationsThatTheirAuthorityKnew(t *testing.T) {
+	signer, dice := NewKeys(Seed{1}), rand.New(rand.NewPCG(3, 4))
+	extend := func(history []Notice, more int) []Notice {
+		for history = slices.Clone(history); more > 0; more-- {
+			last := history[len(history)-1]
+			n := IssueNotice(signer, "a", last.Generation, PublicKeys{})
+			if dice.IntN(2) == 0 {
+				n = IssueNotice(signer, "a", last.Generation+1, NewKeys(Seed{byte(dice.Int()), byte(dice.Int()), 1}).Public())
+			}
+			history = append(history, n.Following(last).Dated(signer, last.Date.Micros+1+dice.Uint64N(1<<40)))
+		}
+		return history
+	}
+	for range 300 {
+		backup := extend([]Notice{{}}, dice.IntN(5)*dice.IntN(6))
+		pasts := [][]Notice{extend(backup, 1+dice.IntN(4)), extend(backup, dice.IntN(3))}
+		all, set := slices.Concat(pasts[0][1:], pasts[1][len(backup):]), NewNotices(signer.Public().Verify)
+		for _, i := range dice.Perm(len(all)) {
+			set.Add(all[i])
+		}
+		top := set.Of("a")[0]
+		if !slices.Contains(pasts[0], top) {
+			slices.Reverse(pasts)
+		}
+		beaten := slices.ContainsFunc(pasts[1][len(backup):], func(n Notice) bool {
+			return n.Revokes() || n.rank() == top.rank() || n.Date.Micros > top.Date.Micros
+		})
+		if set.Revoked("a") != (beaten || top.Revokes()) || len(set.Of("a")) > MaxOfName {
+			t.Fatal(pasts, set.Of("a"))
+		}
+		for _, n := range all {
+			if news, err := set.Add(n); news || err != nil {
+				t.Fatal("a second hearing is news:", n, err)
+			}
+		}
 	}
 }

@@ -97,7 +97,7 @@ func ParseNotice(text string) (n Notice, err error) {
 //
 // An authority that has gone back to a backup may give one generation to two keys. Both notices are then kept, and
 // neither key has the name: mail tells keys apart only by their generations. Nor has any key the name if a notice
-// of a lower generation has a later date.
+// of a lower generation has a later date, or shows a revocation that the highest does not name.
 //
 // A nil *Notices is empty.
 type Notices struct {
@@ -142,16 +142,18 @@ func (s *Notices) Add(n Notice) (news bool, err error) {
 // Moves counts the notices that have changed which keys have a name. Other news is only a date, or a second revocation.
 func (s *Notices) Moves() int { return s.moves }
 
-// worthKeeping leaves the one or two of the highest rank, and then the one with the latest date.
+// worthKeeping leaves the one or two of the highest rank, and then the latest of those that the highest may precede, or else of all.
 func worthKeeping(list []Notice) []Notice {
 	byDate := func(a, b Notice) int { return cmp.Compare(a.Date.Micros, b.Date.Micros) }
 	slices.SortStableFunc(list, func(a, b Notice) int {
 		return cmp.Or(cmp.Compare(b.rank(), a.rank()), bytes.Compare(a.Signature[:], b.Signature[:]), byDate(b, a))
 	})
-	list = slices.CompactFunc(list, Notice.Is)
 	kept := []Notice{list[0]}
-	if tied(list) {
-		kept = append(kept, list[1])
+	if distinct := slices.CompactFunc(slices.Clone(list), Notice.Is); tied(distinct) {
+		kept = append(kept, distinct[1])
+	}
+	if slices.ContainsFunc(list, kept[0].mayPrecede) {
+		list = slices.DeleteFunc(list, func(n Notice) bool { return !kept[0].mayPrecede(n) })
 	}
 	if latest := slices.MaxFunc(list, byDate); !slices.Contains(kept, latest) {
 		kept = append(kept, latest)
@@ -159,7 +161,9 @@ func worthKeeping(list []Notice) []Notice {
 	return kept
 }
 
-func tied(list []Notice) bool { return len(list) > 1 && list[0].rank() == list[1].rank() }
+func tied(list []Notice) bool {
+	return len(list) > 1 && list[0].rank() == list[1].rank() && !list[0].Is(list[1])
+}
 
 // LatestDate is the highest among the notices, or 0.
 func LatestDate(list []Notice) (micros uint64) {
@@ -215,13 +219,16 @@ func (s *Notices) Earliest(name Name) Generation {
 	return s.Generation(name)
 }
 
-// Tied reports whether two keys have the name's highest generation.
-func (s *Notices) Tied(name Name) bool { return tied(s.Of(name)) }
+// Tied reports whether two keys have the name's highest generation, and the next generation would mend that.
+func (s *Notices) Tied(name Name) bool {
+	list := s.Of(name)
+	return tied(list) && !slices.ContainsFunc(list, list[0].forgets) && !slices.ContainsFunc(list, list[1].forgets)
+}
 
-// outdated reports whether the name's highest notice is known not to be its latest. One with no date may well be.
+// outdated reports whether the name's highest notice may not be its latest.
 func (s *Notices) outdated(name Name) bool {
 	list := s.Of(name)
-	return list[0].Date != Date{} && list[0].Date.Micros < LatestDate(list)
+	return slices.ContainsFunc(list[1:], list[0].mayPrecede)
 }
 
 // Remedy says how an authority that has forgotten a name's notices can overrule them, whatever its clock says.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,10 +100,14 @@ func (a authority) history(name identity.Name) ([]identity.Notice, error) {
 	return append([]identity.Notice{{Name: name, Keys: first.Certificate.Keys}}, later...), err
 }
 
-// issue dates the notice later than after, and than all of the history.
-func (a authority) issue(history []identity.Notice, generation identity.Generation, keys identity.PublicKeys, after uint64) (identity.Notice, error) {
-	date := max(after+1, identity.LatestDate(history)+1, uint64(time.Now().UnixMicro()))
-	notice := identity.IssueNotice(a.keys, history[0].Name, generation, keys).Dated(a.keys, date)
+// issue dates the notice later than after, and than all of the history. Dates tell revocations apart, so a clock that is
+// behind must not give the same one again after a restore.
+func (a authority) issue(history []identity.Notice, notice identity.Notice, after uint64) (identity.Notice, error) {
+	date := max(after+1, uint64(time.Now().UnixMicro()))
+	if latest := identity.LatestDate(history); date <= latest {
+		date = latest + 1 + rand.Uint64N(1<<24)
+	}
+	notice = notice.Dated(a.keys, date)
 	if len(history) == 1 {
 		files, err := os.ReadDir(filepath.Join(a.dir, issuedDir))
 		if err != nil {
@@ -137,7 +142,7 @@ func Replace(dir string, request identity.Request) (identity.Membership, error) 
 		case last.Generation == identity.LastGeneration:
 			return fmt.Errorf("a name can be replaced %d times: choose another name", identity.LastGeneration)
 		default:
-			m.Notice, err = a.issue(history, last.Generation+1, keys, 0)
+			m.Notice, err = a.issue(history, identity.IssueNotice(a.keys, name, last.Generation+1, keys).Following(last), 0)
 		}
 		return err
 	})
@@ -157,7 +162,12 @@ func Revoke(dir string, name identity.Name, reached identity.Generation, after u
 		if err != nil {
 			return err
 		}
-		notice, err = a.issue(history, max(history[len(history)-1].Generation, reached), identity.PublicKeys{}, after)
+		last := history[len(history)-1]
+		notice = identity.IssueNotice(a.keys, name, max(last.Generation, reached), identity.PublicKeys{})
+		if reached == 0 && after == 0 { // or else it follows the forgotten ones too
+			notice = notice.Following(last)
+		}
+		notice, err = a.issue(history, notice, after)
 		return err
 	})
 	return notice, err

@@ -13,23 +13,20 @@ import (
 func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
 	dir := t.TempDir()
 	must(CreateNetwork(dir, "coast"))
-	request := func(i int) identity.Request {
-		return identity.NewRequest("a", identity.NewKeys(identity.Seed{byte(i)}))
-	}
 	refused := func(enroll func(string, identity.Request) (identity.Membership, error), i int, words string) {
 		t.Helper()
-		_, err := enroll(dir, request(i))
+		_, err := enroll(dir, requestOfA(i))
 		wantError(t, err, words)
 	}
 	refused(Replace, 0, "has not been given")
 	_, err := Revoke(dir, "a", 0, 0)
 	wantError(t, err, "has not been given")
-	must(Enroll(dir, request(0)))
+	must(Enroll(dir, requestOfA(0)))
 	refused(Enroll, 1, "--replace")
 	refused(Replace, 0, "have had the name")
 
-	second := must(Replace(dir, request(1)))
-	if second.Notice.Generation != 1 || must(Replace(dir, request(1))) != second || must(Enroll(dir, request(1))) != second {
+	second := must(Replace(dir, requestOfA(1)))
+	if second.Notice.Generation != 1 || must(Replace(dir, requestOfA(1))) != second || must(Enroll(dir, requestOfA(1))) != second {
 		t.Error("the same request got another certificate")
 	}
 	refused(Enroll, 0, "already given")
@@ -41,7 +38,7 @@ func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
 	refused(Enroll, 1, "revoked")
 	refused(Replace, 1, "have had the name")
 	for i := 2; i <= identity.LastGeneration; i++ {
-		if m := must(Replace(dir, request(i))); int(m.Notice.Generation) != i {
+		if m := must(Replace(dir, requestOfA(i))); int(m.Notice.Generation) != i {
 			t.Fatal(i, m.Notice)
 		}
 	}
@@ -77,20 +74,46 @@ func TestAFolderKeepsNoticesAndRefusesAnOldCard(t *testing.T) {
 func TestARestoredAuthorityRevokesForgottenKeysWhateverTheirDate(t *testing.T) {
 	for name, date := range map[string]uint64{"none": 0, "ahead of its clock": 9e15} {
 		t.Run(name, func(t *testing.T) {
-			knownissue.Expect(t, "A restored authority's revocation can be overruled")
-			dir := t.TempDir()
-			must(CreateNetwork(dir, "coast"))
-			must(Enroll(dir, identity.NewRequest("a", identity.NewKeys(identity.Seed{1}))))
+			if date == 0 {
+				knownissue.Expect(t, "A restored authority's revocation can be overruled")
+			}
+			dir, backup := authorityAndBackup(t)
 			a := must(openAuthority(dir))
-			forgotten := identity.IssueNotice(a.keys, "a", 1, identity.NewKeys(identity.Seed{2}).Public())
-			if date > 0 {
-				forgotten = forgotten.Dated(a.keys, date)
+			forgotten := must(Replace(dir, requestOfA(2))).Notice.Dated(a.keys, date)
+			if date == 0 {
+				forgotten.Date = identity.Date{}
 			}
 			heard := identity.NewNotices(a.network.Authority)
-			heard.Add(must(Revoke(dir, "a", 0, 0)))
-			if heard.Add(forgotten); !heard.Revoked("a") {
+			must(heard.Add(must(Revoke(backup, "a", 0, 0))))
+			if must(heard.Add(forgotten)); !heard.Revoked("a") {
 				t.Error("keys from before the revocation have the name")
 			}
 		})
 	}
+}
+
+func TestATieAfterAForgottenRevocationNeedsTheWholeRemedy(t *testing.T) {
+	dir, backup := authorityAndBackup(t)
+	all := []identity.Notice{must(Revoke(dir, "a", 0, 0)), must(Replace(dir, requestOfA(2))).Notice, must(Replace(backup, requestOfA(3))).Notice}
+	heard := identity.NewNotices(must(openAuthority(dir)).network.Authority)
+	if addNotices(heard, all); !heard.Revoked("a") || heard.Tied("a") {
+		t.Error("one more replacement is said to be enough")
+	}
+	must(Revoke(backup, "a", 1, 0))
+	must(heard.Add(must(Replace(backup, requestOfA(4))).Notice))
+	if addNotices(heard, all); heard.Revoked("a") {
+		t.Error("the remedy does not help")
+	}
+}
+
+func requestOfA(seed int) identity.Request {
+	return identity.NewRequest("a", identity.NewKeys(identity.Seed{byte(seed)}))
+}
+
+func authorityAndBackup(t *testing.T) (dir, backup string) {
+	dir, backup = t.TempDir(), t.TempDir()
+	must(CreateNetwork(dir, "coast"))
+	must(Enroll(dir, requestOfA(1)))
+	check(t, os.CopyFS(backup, os.DirFS(dir)))
+	return dir, backup
 }

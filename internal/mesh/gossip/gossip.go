@@ -18,13 +18,14 @@ const (
 	kindDigest  = iota // the sum of all buckets' digests
 	kindBuckets        // the number and digest of each bucket that is not empty
 	kindNotices
+	_         // had dates of one length
 	kindDated // notices, each with its date. They are then sent again without, for 9ca07a8.
 )
 
 const (
 	buckets = 64
 	// LeastRoom fits any message that cannot be split.
-	LeastRoom = max(1+buckets*(1+8), 1+identity.MaxOfName*(identity.MaxNotice+identity.DateSize))
+	LeastRoom = max(1+buckets*(1+8), 1+identity.MaxOfName*(identity.MaxNotice+2+identity.MaxDate))
 )
 
 func bucketOf(name identity.Name) uint32 { return crc32.ChecksumIEEE([]byte(name)) % buckets }
@@ -90,7 +91,7 @@ func (p *Peer) nextNotices(room int, set *identity.Notices) (message []byte) {
 		moreUndated, moreDated := undated, dated
 		for _, n := range set.Of(p.owed[len(p.owed)-1]) {
 			if moreUndated = n.Append(moreUndated); n.Date != (identity.Date{}) {
-				moreDated = n.Date.Append(n.Append(moreDated))
+				moreDated = wire.AppendBytes(n.Append(moreDated), n.Date.Append(nil))
 			}
 		}
 		if max(len(moreUndated), len(moreDated)) > room {
@@ -130,7 +131,7 @@ func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news []identity.Not
 		for in.Len() > 0 {
 			n := identity.ReadNotice(in)
 			if kind == kindDated {
-				n.Date = identity.ReadDate(in)
+				n.Date = identity.ReadDate(wire.NewReader(in.Bytes(identity.MaxDate)))
 			}
 			if in.Err() != nil {
 				break

@@ -97,8 +97,8 @@ func FuzzHear(f *testing.F) {
 	f.Add([]byte{kindDigest, 8: 0})
 	f.Add([]byte{kindBuckets, 63, 9: 1})
 	f.Add(notice(2, 1).Append([]byte{kindNotices}))
-	dated := notice(2, 1).Dated(authority, 1)
-	f.Add(dated.Date.Append(dated.Append([]byte{kindDated})))
+	dated := notice(2, 1).Following(identity.Notice{}).Dated(authority, 1)
+	f.Add(wire.AppendBytes(dated.Append([]byte{kindDated}), dated.Date.Append(nil)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		e := newEnd(held)
 		news, _ := e.Hear(wire.NewReader(message), e.set)
