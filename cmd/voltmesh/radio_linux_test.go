@@ -167,3 +167,29 @@ func TestARadioIsHeardThoughNothingIsSentOnIt(t *testing.T) {
 	}
 	clinic.awaitLink(hub)
 }
+
+func TestAnOldCopyOfTheFolderRenewsNoAirtime(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	authority, c := newAuthority(t), &channel{t: t, bitPerS: 9600, mtu: 255}
+	home, mast := enroll(authority, "home"), enroll(authority, "mast")
+	home.do("friend", "add", mast.do("friend", "card"), "--address", "kiss:"+home.dir+"/radio?bit_s=9600&airtime=1")
+	home.start()
+	home.kill()
+	old := filepath.Join(t.TempDir(), "old")
+	check(t, os.CopyFS(old, os.DirFS(home.dir)))
+	c.plug(home)
+	home.start()
+	eventually(t, "a dial after a plain restart", func() bool { return c.bytes.Load() > 0 })
+	home.kill()
+
+	check(t, os.RemoveAll(home.dir))
+	check(t, os.Rename(old, home.dir))
+	c = &channel{t: t, bitPerS: c.bitPerS, mtu: c.mtu}
+	c.plug(home)
+	home.start()
+	time.Sleep(8 * time.Second) // a first dial takes about half of that
+	if sent := c.bytes.Load(); sent > 0 {
+		t.Errorf("it sent %d bytes, minutes before it has earned a session", sent)
+	}
+}

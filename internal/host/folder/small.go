@@ -74,6 +74,9 @@ func (f Small) inTurn(ctx context.Context, work func() ([]byte, error)) ([]byte,
 // Read returns nothing for a file that is not there. After an error, the file may hold anything.
 func (f Small) Read(ctx context.Context) ([]byte, error) { return f.inTurn(ctx, f.read) }
 
+// Born is when the file was last saved or copied, or zero if the system does not say.
+func (f Small) Born() time.Time { return birth(f.Path) }
+
 // Save is like the function [Save].
 func (f Small) Save(ctx context.Context, data []byte) error {
 	_, err := f.inTurn(ctx, func() ([]byte, error) { return nil, f.save(data) })

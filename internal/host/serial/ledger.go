@@ -22,6 +22,7 @@ const (
 type File interface {
 	Read(context.Context) ([]byte, error)
 	Save(context.Context, []byte) error
+	Born() time.Time // zero if that is not known
 }
 
 // A ledger keeps the radios' accounts over a restart, as the time of day at which each will be whole.
@@ -53,6 +54,9 @@ func (l *ledger) edit(now time.Time, device string, change func(wholeAt time.Tim
 	entries := map[string]time.Time{}
 	if len(text) > 0 && (json.Unmarshal(text, &entries) != nil || entries == nil) {
 		entries = map[string]time.Time{device: now.Add(link.AllowanceSpan)}
+	}
+	if written, known := entries[writtenAt]; known && l.file.Born().After(written.Add(time.Second)) { // it is a copy
+		entries = map[string]time.Time{anyDevice: now.Add(link.AllowanceSpan)}
 	}
 	l.followClock(now, entries)
 	entries[device] = change(cmp.Or(entries[device], entries[anyDevice]))
@@ -104,6 +108,20 @@ func (l *ledger) owed(now time.Time, device string) (owed time.Duration) {
 		return link.AllowanceSpan
 	}
 	return owed
+}
+
+// SpendAll is for a file that may be an old copy. If that cannot be saved, no account starts with anything in hand either.
+func (b *Bind) SpendAll() {
+	b.ledger.mu.Lock()
+	defer b.ledger.mu.Unlock()
+	b.locked(func() {
+		for _, r := range b.radios {
+			r.airtime.began, r.airtime.allowance = time.Now(), link.Allowance(link.AllowanceSpan)
+		}
+	})
+	ctx, cancel := context.WithTimeout(context.Background(), diskPatience)
+	defer cancel()
+	b.ledger.file.Save(ctx, SpentLedger(time.Now()))
 }
 
 // readAccount is due before a radio with a limit sends anything.

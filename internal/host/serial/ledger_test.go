@@ -14,7 +14,10 @@ import (
 type file struct {
 	text            []byte
 	unread, unsaved error
+	born            time.Time
 }
+
+func (f *file) Born() time.Time { return f.born }
 
 func (f *file) Read(context.Context) ([]byte, error) { return f.text, f.unread }
 
@@ -84,15 +87,26 @@ func TestNeitherARestoreNorAClockThatJumpsAtABootRenewsAirtime(t *testing.T) {
 }
 
 func TestAnOldCopyOfTheLedgerRenewsNoAirtime(t *testing.T) {
+	if oldLedgerRenews(time.Now().Add(time.Minute)) {
+		t.Error("what was used is forgotten")
+	}
+}
+
+func TestAnOldImageRenewsNoAirtime(t *testing.T) {
 	knownissue.Expect(t, "A radio can exceed its airtime")
+	if oldLedgerRenews(time.Now()) {
+		t.Error("what was used is forgotten")
+	}
+}
+
+func oldLedgerRenews(born time.Time) bool {
 	disk, now := new(file), time.Now()
 	l := &ledger{file: disk, boot: "b"}
 	l.owed(now, "d")
 	image := disk.text
 	l.edit(now, "d", func(time.Time) time.Time { return now.Add(link.AllowanceSpan) })
-	if disk.text, l.boot = image, "c"; l.owed(now, "d") < link.AllowanceSpan/2 {
-		t.Error("what was used is forgotten")
-	}
+	disk.text, disk.born, l.boot = image, born, "c"
+	return l.owed(now, "d") < link.AllowanceSpan/2
 }
 
 func FuzzLedger(f *testing.F) {

@@ -42,6 +42,9 @@ var causes = [...]disk.Origin{
 	restored: {Suspect: "the node was restored from a backup", Restored: true},
 }
 
+// Copied reports whether the store is suspect as a copy.
+func (s *Store) Copied() bool { return s.Origin().Suspect == causes[copied].Suspect }
+
 // A fileID tells a file from its copies. A part that the file system does not keep across restarts is zero.
 type fileID struct{ inode, born uint64 }
 
