@@ -15,11 +15,6 @@ var open = map[string][]string{
 	"Offers can be refused beside a radio whose airtime is used up": {
 		"used_up_spare_radio_keeps_its_link_from_the_fibre",
 	},
-	"A jump of the clock can outlast a friend's return": {
-		"clock_ahead_outlasts_friends_that_stayed_on",
-		"clock_ahead_outlasts_friends_that_stayed_on:spared",
-		"trim_in_a_run_alone_voids_the_witness",
-	},
 	"Mail can be unknown though it was written after a restore": {
 		"restart_in_a_restores_catch_up_makes_new_mail_unknown",
 	},

@@ -119,6 +119,29 @@ func TestAWitnessThatIsHeardLateRetimesOnlyTheMailThatItKnowsOf(t *testing.T) {
 	}
 }
 
+func TestAFriendShowsAJumpThoughTrimsHaveDroppedItsBoot(t *testing.T) {
+	for runs := 1; runs <= 3; runs++ {
+		a := &aging{rig: newRig(t)}
+		a.write()
+		a.cut = true
+		for range runs {
+			a.restart(0, time.Hour)
+			for range 100 {
+				a.own.offer("own", 60_000, day)
+				a.run(time.Second)
+				_, cursor, _ := a.own.box.Inbox(a.now, "", 100)
+				a.own.box.Ack(a.now, cursor, func(error) {})
+			}
+		}
+		a.cut = false
+		a.restart(0, 0)
+		waiting, _, _ := a.own.box.Outbox(a.now, "", 1)
+		if truly := a.now - a.written[0]; (waiting[0].Age - truly).Abs() > truly/50+3*time.Second {
+			t.Errorf("after %d runs alone, a letter of %s is %s old", runs, truly, waiting[0].Age)
+		}
+	}
+}
+
 func TestAFriendShowsAJumpAfterASmallerOneThatNobodySaw(t *testing.T) {
 	r := newRig(t)
 	if r.pendingAfter(func() {

@@ -14,14 +14,20 @@ type Retiming struct {
 	At mark.Mark     // its own. A record that is carried forward after that has its new times.
 	By time.Duration // how much older they are
 
-	Spares mark.Mark // if not zero, it leaves out that record's boot and all earlier ones
+	// Going back from that boot, it stops at the boot of the first of these records, goes on at that of the second, and so on.
+	Edges []mark.Mark
 }
 
 // Retimes reports whether that applies to a record which lies there, and has times from when that mark was made.
 func (l *Log) Retimes(r Retiming, made mark.Mark, home Home) bool {
 	upTo := func(m mark.Mark) bool { return made.Boot == m.Boot || l.Key(made).Less(l.Key(m)) }
-	spared := r.Spares != mark.Mark{} && made.Boot != r.Of.Boot && upTo(r.Spares)
-	return upTo(r.Of) && !spared && (home.Batch == nil || !l.Key(r.At).Less(home.Batch.Key()))
+	applies := upTo(r.Of)
+	for _, edge := range r.Edges {
+		if made.Boot != r.Of.Boot && upTo(r.Of) && upTo(edge) {
+			applies = !applies
+		}
+	}
+	return applies && (home.Batch == nil || !l.Key(r.At).Less(home.Batch.Key()))
 }
 
 // Retimed is the sum of all the retimings that apply.

@@ -13,7 +13,7 @@ import (
 // brings back the mail of a lost disk. It still knows how old the mail of the boot is that noted its clock.
 
 const (
-	kindRetiming = kindNote + 1 // the note's mark, how much older and younger, and perhaps the mark that it spares
+	kindRetiming = kindNote + 1 // the note's mark, how much older and younger, and its edges
 	maxRetimings = 256
 	retimingCost = 32 + maillog.RecordOverhead
 )
@@ -25,8 +25,8 @@ func (c *Clocks) Retimings() []maillog.Retiming { return c.retimings }
 func (c *Clocks) replayRetiming(record maillog.Record) {
 	in := wire.NewReader(record.Data[1:])
 	r := maillog.Retiming{At: record.Mark, Of: mark.Read(in, mark.Mark{}), By: wire.Millis(in)}
-	if r.By -= wire.Millis(in); in.Len() > 0 {
-		r.Spares = mark.Read(in, mark.Mark{})
+	for r.By -= wire.Millis(in); in.Len() > 0 && in.Err() == nil; {
+		r.Edges = append(r.Edges, mark.Read(in, mark.Mark{}))
 	}
 	switch i := c.retimingOf(r.Of); {
 	case in.Err() != nil:
@@ -53,15 +53,20 @@ func (c *Clocks) Retime(now time.Duration) []maillog.Retiming {
 	}
 	for i, n := range slices.Backward(c.notes) {
 		by := c.mistimed(now, n)
-		if by.Abs() <= slack || c.compared(n, c.notes[i+1:], by) || len(c.retimings) >= maxRetimings {
+		if by < 0 {
+			n, by = c.lastTied(now, i, by)
+		} else if c.compared(n, c.notes[i+1:]) {
+			continue
+		}
+		if by.Abs() <= slack || c.log.Fresh(n.mark) || c.retimingOf(n.mark) >= 0 || len(c.retimings) >= maxRetimings {
 			continue
 		}
 		if !c.log.Room(maillog.Small, 0) {
 			return c.retimings[had:]
 		}
 		data := wire.AppendMillis(wire.AppendMillis(n.mark.Append([]byte{kindRetiming}, mark.Mark{}), by), -by)
-		if spares := c.correctedAcross(n); spares != (mark.Mark{}) {
-			data = spares.Append(data, mark.Mark{})
+		for _, edge := range c.edges(n) {
+			data = edge.Append(data, mark.Mark{})
 		}
 		c.replayRetiming(c.log.AppendLazily(now, data))
 	}
@@ -69,18 +74,26 @@ func (c *Clocks) Retime(now time.Duration) []maillog.Retiming {
 	return c.retimings[had:]
 }
 
-// correctedAcross returns the latest earlier note that was retimed after a note's boot had ended. Its witness has timed the same outage.
-func (c *Clocks) correctedAcross(n *note) (latest mark.Mark) {
+// edges leaves out the earlier boots that were retimed without a note's, after that had ended. Their witness has timed the same outage.
+func (c *Clocks) edges(n *note) (edges []mark.Mark) {
+	var others []maillog.Retiming
+	var marks []mark.Mark
 	for _, r := range c.retimings {
-		if latest.Less(r.Of) && r.Of.Less(n.mark) && n.mark.Less(r.At) && r.At.Boot != n.mark.Boot {
-			latest = r.Of
+		if n.mark.Less(r.At) && r.At.Boot != n.mark.Boot && !c.log.Retimes(r, n.mark, maillog.Home{}) {
+			others, marks = append(others, r), append(append(marks, r.Of), r.Edges...)
 		}
 	}
-	return latest
+	slices.SortFunc(marks, mark.Mark.Compare)
+	for _, m := range slices.Backward(marks) {
+		spared := slices.ContainsFunc(others, func(r maillog.Retiming) bool { return c.log.Retimes(r, m, maillog.Home{}) })
+		if m.Less(n.mark) && spared != (len(edges)%2 == 1) {
+			edges = append(edges, m)
+		}
+	}
+	return edges
 }
 
 // mistimed is how much older a note is than the log takes it to be, if every friend that has stayed on disagrees.
-// One that has slept counts too little, so it can take away only what the time of day has added.
 func (c *Clocks) mistimed(now time.Duration, n *note) time.Duration {
 	counts, own := c.countsSince(now, n), c.ownCount(now, n)
 	switch {
@@ -88,22 +101,52 @@ func (c *Clocks) mistimed(now time.Duration, n *note) time.Duration {
 	case own < counts[0].least:
 		return counts[0].least - own
 	case own > counts[len(counts)-1].most+slack:
-		return max(counts[len(counts)-1].least-own, -c.log.Guessed(n.mark)-n.skew)
+		return counts[len(counts)-1].least - own
 	}
 	return 0
 }
 
-// compared reports whether a witness has had its say on a note. It has if the log had that when it took a later one from the same friend.
+// tied reports whether some friend has timed the way from a note to a later one. It has if the log had the first when it took the second.
+func (c *Clocks) tied(n, later *note, counts func(life uint32) bool) bool {
+	return later.mark.Term >= c.log.KeptIn(n.mark) && slices.ContainsFunc(later.readings, func(a reading) bool {
+		return counts(a.life) && slices.ContainsFunc(n.readings, func(b reading) bool { return a.life == b.life })
+	})
+}
+
+// compared reports whether a witness has had its say on a note.
 // Once that friend is gone, another may still add time, which even one that has slept has surely counted.
-func (c *Clocks) compared(n *note, later []*note, by time.Duration) bool {
-	shared := func(a reading) bool {
-		return slices.ContainsFunc(n.readings, func(b reading) bool { return a.life == b.life }) &&
-			(by < 0 || slices.ContainsFunc(c.log.Readings(), func(b maillog.Reading) bool { return a.life == b.Life }))
+func (c *Clocks) compared(n *note, later []*note) bool {
+	stillOn := func(life uint32) bool {
+		return slices.ContainsFunc(c.log.Readings(), func(r maillog.Reading) bool { return r.Life == life })
 	}
-	return c.log.Fresh(n.mark) || c.retimingOf(n.mark) >= 0 ||
-		slices.ContainsFunc(later, func(o *note) bool {
-			return o.mark.Term >= c.log.KeptIn(n.mark) && slices.ContainsFunc(o.readings, shared)
-		})
+	return slices.ContainsFunc(later, func(o *note) bool { return c.tied(n, o, stillOn) })
+}
+
+// lastTied is for a note that seems too old. The jump came after the last note that friends tie to it, so that one is to be retimed,
+// unless it has a witness of its own. A friend that has slept counts too little, so it can take away only what the time of day has added.
+func (c *Clocks) lastTied(now time.Duration, at int, by time.Duration) (*note, time.Duration) {
+	all := []int{at}
+	for k := 0; k < len(all); k++ {
+		for i, n := range c.notes {
+			if slices.Contains(all, i) || !c.tied(c.notes[min(i, all[k])], c.notes[max(i, all[k])], func(uint32) bool { return true }) {
+				continue
+			}
+			if i > at && len(c.countsSince(now, n)) > 0 {
+				return n, 0
+			}
+			all = append(all, i)
+		}
+	}
+	n := c.notes[slices.Max(all)]
+	return n, max(by, -c.guessedSince(n)-n.skew)
+}
+
+// guessedSince is the most that the time of day can have added to the log's clock since a note.
+func (c *Clocks) guessedSince(n *note) time.Duration {
+	if c.log.Fresh(n.guessedAt) {
+		return n.guessed
+	}
+	return n.guessed + c.log.Guessed(n.guessedAt)
 }
 
 // ownCount is the age that the log gives to a letter which is as old as a note.
