@@ -53,7 +53,7 @@ func (g *Guard) advanceCatchUp(now time.Duration) {
 		}
 		if g.friends.askNeededCallers(now, c); c.stage == agreed {
 			g.state.Term, g.state.Cause, g.row.Places, g.row.Marked, g.disk.Restate = c.Proposal, "", [batch.Levels]uint64{}, mark.Mark{}, true
-			if g.state.Circumstances, g.state.GivenUp = 0, nil; c.uncopied() {
+			if g.state.Circumstances, g.state.GivenUp, g.state.Sightings = 0, nil, nil; c.uncopied() {
 				g.row.Marked.Term = c.Proposal.ID
 			}
 		}
@@ -91,7 +91,7 @@ func (g *Guard) reopen(now time.Duration, found *local.Scan) {
 		g.host.Say("caught up, with nothing lost of what the friends that it asked were given")
 	}
 	if g.era != g.state.Term.Era {
-		g.era, g.eraAt = g.state.Term.Era, now-g.disk.Age(now)
+		g.era, g.eraAt = g.state.Term.Era, g.closedAt
 	}
 	g.knewOfIt = g.sign.AtBoot
 	g.phase, g.openings, g.catchUp, g.sign, g.origin = open, g.openings+1, nil, sign{}, disk.Origin{}

@@ -72,6 +72,8 @@ type Guard struct {
 	era   mark.Term     // in which it last opened, or was to
 	eraAt time.Duration // this boot has been open in no other since then
 
+	closedAt time.Duration // while it is behind, it has not been open since then; see sighting.go
+
 	sign     sign
 	catchUp  *catchUp // while behind, once the disk has been read
 	caughtUp bool     // in this boot
@@ -85,7 +87,7 @@ type Guard struct {
 // Start takes the friends in the settings, and what the disk has. It does not call the office.
 func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.Scan) {
 	g.makeLog(found)
-	g.era, g.eraAt = g.state.Term.Era, now
+	g.era, g.eraAt, g.closedAt = g.state.Term.Era, now, now-g.disk.Age(now)
 	g.unproven = g.origin.Unproven && len(g.row.Batches) > 0 && !g.state.Importing
 	g.friends.SetFriends(now, friends)
 	g.friends.recall(g.origin.Holders)
@@ -97,7 +99,9 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 		g.closeAtBoot(now, g.origin.Suspect)
 	case g.state.Cause != "":
 		g.phase, g.roster.everyone, g.sign.AtBoot = behind, true, g.state.Began(local.KnownAtBoot)
-		if g.state.Began(local.Sound) && !g.disk.Unmended(found) {
+		if g.disk.Unmended(found) { // a later state may be lost
+			g.state.Sightings = nil
+		} else if g.state.Began(local.Sound) {
 			g.sign.soundLacks = g.eraLacks
 		}
 		g.host.Say("still catching up from all friends, because " + g.state.Cause)

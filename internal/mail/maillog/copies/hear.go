@@ -92,6 +92,7 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	g.friends.noteAnswer(now, f, m)
 	if c := g.catchUp; c != nil {
 		g.noteParting(f, m)
+		g.noteSighting(now, f, m)
 		c.Blind = c.Blind || g.secrets.departed(m.Friends)
 		g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)
 		if !c.hear(f, m, held, err == nil) {

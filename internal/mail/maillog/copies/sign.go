@@ -71,6 +71,7 @@ func (g *Guard) close(now time.Duration, cause string) {
 	g.phase, g.life, g.catchUp = behind, g.random.Uint32()|1, nil
 	g.dismiss()
 	g.disk.ResetAge(now)
+	g.forgetSightings(now)
 	g.disk.Abandon()
 	g.roster.everyone, g.friends.dirty = true, true
 	for _, f := range g.roster.friends {

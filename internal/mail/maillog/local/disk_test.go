@@ -13,7 +13,7 @@ import (
 
 func FuzzDisk(f *testing.F) {
 	run := mark.Run{Mark: mark.Mark{Place: 1, Boot: 1}, Last: 1}
-	f.Add((&State{past.Term{ID: 2, Era: 1, Kept: mark.Set{run}}, 4, "lost", 5, 0, run.Mark, run.Mark, false, true, 6, "", "\x01a", Restored, []identity.Name{"far"}}).Encode())
+	f.Add((&State{past.Term{ID: 2, Era: 1, Kept: mark.Set{run}}, 4, "lost", 5, 0, run.Mark, run.Mark, false, true, 6, "", "\x01a", Restored, []identity.Name{"far"}, []Sighting{{"near", 7, 0, 0, run.Mark}}}).Encode())
 	f.Add(encodeOnDisk(writtenOnDisk, run, wire.AppendBytes(append(batch.Header{}.Append(nil, run.Mark), 0), []byte{batch.KindBoot})))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := parseState(b); err == nil {

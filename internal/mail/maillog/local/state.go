@@ -30,7 +30,20 @@ type State struct {
 
 	Circumstances circumstances
 	GivenUp       []identity.Name // in the catch-up that is under way
+	Sightings     []Sighting      // likewise
 }
+
+// A Sighting is a friend's answer to a catch-up. A later boot can tell by it how long the log has been closed.
+type Sighting struct {
+	Friend identity.Name
+	Life   uint32
+	Clock  time.Duration // the friend's
+	Closed time.Duration // how long the log had surely been so by then
+	Latest mark.Mark     // that the friend had of the log, or the start of its term
+}
+
+// MostSightings is how many a state holds.
+const MostSightings = 8
 
 // circumstances are what a restart must not forget of how a catch-up began.
 type circumstances byte
@@ -53,15 +66,20 @@ func (s *State) Encode() []byte {
 	b := binary.BigEndian.AppendUint64(wire.AppendBytes([]byte{stateOnDisk}, s.Term.Append(nil)), s.Epoch)
 	b = wire.AppendMillis(binary.AppendUvarint(wire.AppendBytes(b, s.Cause[:min(len(s.Cause), maxCause)]), s.Safe), s.Age)
 	b = binary.AppendUvarint(wire.AppendBool(s.Marked.Append(b, mark.Mark{}), s.Importing), uint64(s.Erasures))
-	if s.Circumstances != 0 || s.GivenUp != nil || s.Strays != "" || !s.Alone.None() {
+	if s.Circumstances != 0 || s.GivenUp != nil || s.Strays != "" || !s.Alone.None() || s.Sightings != nil {
 		b = append(wire.AppendBytes(b, s.Tombstones), byte(s.Circumstances))
 		for _, name := range s.GivenUp {
 			b = wire.AppendBytes(b, name)
 		}
-		if b = wire.AppendBytes(wire.AppendBytes(b, ""), s.Strays); s.Alone.None() {
+		if b = wire.AppendBytes(wire.AppendBytes(b, ""), s.Strays); s.Alone.None() && s.Sightings == nil {
 			return b
 		}
-		return s.Alone.Append(b, mark.Mark{})
+		b = binary.AppendUvarint(s.Alone.Append(b, mark.Mark{}), uint64(len(s.Sightings)))
+		for _, x := range s.Sightings {
+			b = binary.BigEndian.AppendUint32(wire.AppendBytes(b, x.Friend), x.Life)
+			b = x.Latest.Append(wire.AppendMillis(wire.AppendMillis(b, x.Clock), x.Closed), mark.Mark{})
+		}
+		return b
 	}
 	if s.Tombstones == "" {
 		return b
@@ -109,6 +127,11 @@ func parseState(b []byte) (s State, err error) {
 		}
 		if r.Len() > 0 {
 			s.Alone = mark.Read(r, mark.Mark{})
+		}
+		if r.Len() > 0 {
+			for range r.Int(MostSightings) {
+				s.Sightings = append(s.Sightings, Sighting{identity.Name(r.Bytes(identity.MaxName)), r.Uint32(), wire.Millis(r), wire.Millis(r), mark.Read(r, mark.Mark{})})
+			}
 		}
 	}
 	return s, cmp.Or(err, r.Err())

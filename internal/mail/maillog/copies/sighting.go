@@ -1,0 +1,41 @@
+package copies
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/local"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A new era counts from when the log closed, since no younger letter can have been taken in another. A closed log takes no
+// notes of package witness, so its state has the friends' clocks. One that stays on then times a restart in the catch-up.
+
+// noteSighting takes an answer to the catch-up.
+func (g *Guard) noteSighting(now time.Duration, f *friend, m *keeper.Message) {
+	if g.catchUp.stage != asking {
+		return
+	}
+	all := g.state.Sightings
+	i := slices.IndexFunc(all, func(s local.Sighting) bool { return s.Friend == f.name })
+	seen := local.Sighting{Friend: f.name, Life: m.Life, Clock: m.Clock, Closed: max(f.askedAt, f.leftAt) - g.closedAt, Latest: mark.Max(m.Highest, mark.Mark{Term: m.Term})}
+	switch {
+	case i < 0 && len(all) == local.MostSightings:
+	case i < 0:
+		g.state.Sightings, g.disk.Restate = append(all, seen), true
+	case all[i].Latest.Less(seen.Latest): // the log may have been open since, and this disk be an image
+		g.forgetSightings(now)
+	case all[i].Life != seen.Life:
+		all[i], g.disk.Restate = seen, true
+	default:
+		passed := seen.Clock - all[i].Clock
+		g.closedAt = min(g.closedAt, now-all[i].Closed-passed+wire.Drift(passed))
+	}
+}
+
+// forgetSightings leaves only the time that the node has counted itself.
+func (g *Guard) forgetSightings(now time.Duration) {
+	g.state.Sightings, g.closedAt, g.disk.Restate = nil, now-g.disk.Age(now), true
+}
