@@ -1,6 +1,20 @@
-# A restart in a restore's catch-up makes new mail unknown (open)
+# A restart in a restore's catch-up made new mail unknown
 
-- **Found by** a tester, in the record of a storm: `restart_in_a_restores_catch_up_makes_new_mail_unknown`, which is expected to fail. 9ca07a8 fails too.
-- **How it showed.** 74 letters that were offered after the restore ended as `unknown`, and never arrived.
-- **Cause,** by reading. `Clocks.EraAge` counts closed time only in this boot. A closed log writes no note of its new era, so the era seems younger than the letter.
-- **Fix.** None was tried.
+**Found by** a tester, in the record of a storm: `restart_in_a_restores_catch_up_makes_new_mail_unknown`. 9ca07a8 fails too.
+
+**How it showed.** 74 letters that were offered after the restore ended as `unknown`, and never arrived.
+
+**Cause.** A new era counted closed time only in the last boot. A closed log writes no note of its friends' clocks, so the era seemed younger than the letter.
+
+**Fix.** The state of any catch-up keeps the clocks of the first eight friends that answer. One that stays on times a restart, time off included.
+All of that is void if the store is damaged, or if one of those friends has since got a later term or mark, as the disk may then be an image.
+
+**Tests.** `TestMailThatIsYoungerThanARestoreOutlastsRestartsInItsCatchUp`. `TestAnImageOfACatchUpDoesNotTakeALetterAgain` fails without the rule on later terms.
+Both cases of the script now hold. 1,000 seeds from 2801000, 200 for each of five aims, have the same three failures as before. The model has no clocks, and is unchanged.
+
+**Cost.** A catch-up writes its state again for each such friend, with about 40 bytes more. That is a new field of format 5.
+
+**Not chosen** (reasoned). Storing the age now and then. It misses the time off, and an image would bring back an age that nothing can refute, which gives a double.
+
+**Left.** The letter is still `unknown` if those friends restart too, or if the restart comes after one has stored the new term and before the log opens.
+And by reasoning, a letter can come twice if the replaced machine runs while the restored one is off, reaches none of those friends, takes the letter, and loses its receipt. That already held just after a catch-up.

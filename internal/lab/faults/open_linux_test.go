@@ -15,9 +15,6 @@ var open = map[string][]string{
 	"Offers can be refused beside a radio whose airtime is used up": {
 		"used_up_spare_radio_keeps_its_link_from_the_fibre",
 	},
-	"Mail can be unknown though it was written after a restore": {
-		"restart_in_a_restores_catch_up_makes_new_mail_unknown",
-	},
 	"The page's history and carried mail slow a catch-up": {
 		"carried_pouches_hold_up_a_catch_up",
 	},
