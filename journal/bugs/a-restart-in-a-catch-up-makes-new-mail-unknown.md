@@ -12,9 +12,11 @@ All of that is void if the store is damaged, or if one of those friends has sinc
 **Tests.** `TestMailThatIsYoungerThanARestoreOutlastsRestartsInItsCatchUp`. `TestAnImageOfACatchUpDoesNotTakeALetterAgain` fails without the rule on later terms.
 Both cases of the script now hold. 1,000 seeds from 2801000, 200 for each of five aims, have the same three failures as before. The model has no clocks, and is unchanged.
 
-**Cost.** A catch-up writes its state again for each such friend, with about 40 bytes more. That is a new field of format 5.
+**Cost.** A catch-up that lasts half a second writes its state again, with about 40 bytes for each such friend. That is a new field of format 5.
+
+**First try.** Writing at each answer made a quick catch-up 20 ms slower in the simulator, and `TestLettersThatSlowClocksNumberTooLowArrive` failed. Its offers are confirmed only 1.2 ms before a correspondent closes the node, and were now in doubt.
 
 **Not chosen** (reasoned). Storing the age now and then. It misses the time off, and an image would bring back an age that nothing can refute, which gives a double.
 
-**Left.** The letter is still `unknown` if those friends restart too, or if the restart comes after one has stored the new term and before the log opens.
+**Left.** The letter is still `unknown` if those friends restart too, if the restart comes within half a second of their answers, or if it comes after one has stored the new term and before the log opens.
 And by reasoning, a letter can come twice if the replaced machine runs while the restored one is off, reaches none of those friends, takes the letter, and loses its receipt. That already held just after a catch-up.

@@ -13,6 +13,9 @@ import (
 // A new era counts from when the log closed, since no younger letter can have been taken in another. A closed log takes no
 // notes of package witness, so its state has the friends' clocks. One that stays on then times a restart in the catch-up.
 
+// storeSightingsAfter spares a quick catch-up the write, and lets the friends of a slow one share it.
+const storeSightingsAfter = time.Second / 2
+
 // noteSighting takes an answer to the catch-up.
 func (g *Guard) noteSighting(now time.Duration, f *friend, m *keeper.Message) {
 	if g.catchUp.stage != asking {
@@ -24,11 +27,13 @@ func (g *Guard) noteSighting(now time.Duration, f *friend, m *keeper.Message) {
 	switch {
 	case i < 0 && len(all) == local.MostSightings:
 	case i < 0:
-		g.state.Sightings, g.disk.Restate = append(all, seen), true
+		g.state.Sightings = append(all, seen)
+		g.disk.RestateBy(now + storeSightingsAfter)
 	case all[i].Latest.Less(seen.Latest): // the log may have been open since, and this disk be an image
 		g.forgetSightings(now)
 	case all[i].Life != seen.Life:
-		all[i], g.disk.Restate = seen, true
+		all[i] = seen
+		g.disk.RestateBy(now + storeSightingsAfter)
 	default:
 		passed := seen.Clock - all[i].Clock
 		g.closedAt = min(g.closedAt, now-all[i].Closed-passed+wire.Drift(passed))

@@ -59,6 +59,9 @@ const (
 // Began reports whether the catch-up that is under way began so.
 func (s *State) Began(c circumstances) bool { return s.Circumstances&c != 0 }
 
+// RestateBy is for a change of the state that can wait until then for another write.
+func (d *Disk) RestateBy(at time.Duration) { d.noteAt = min(d.noteAt, at) }
+
 const maxCause = 1024
 
 // Encode returns its record.
