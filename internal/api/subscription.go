@@ -68,11 +68,12 @@ func (t *topic) advance() error {
 	return err
 }
 
+// bulletinTopic has the order of sending, so any bulletin may have come after a later one.
 func (s *server) bulletinTopic() *topic {
 	return &topic{growth: s.backend.BulletinGrowth, read: func(after string) (list []notification, _ string, _ error) {
 		page, err := s.backend.Bulletins(after)
 		for _, b := range page.Bulletins {
-			list = append(list, notification{Notification: forward.OfBulletin(b).Notification("bulletins")})
+			list = append(list, notification{Notification: forward.OfBulletin(b).Notification("bulletins"), behind: true})
 		}
 		return list, page.Cursor, err
 	}}

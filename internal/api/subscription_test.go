@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/apps/forward"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
 
 // pollOf polls two topics. Each letter is a notification that was sent before 1970, and a cursor lists those that were read.
@@ -65,6 +66,29 @@ func TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate(t *testing.T) {
 		if got := pollOf(t, restarted, "", c.after, func(s *subscription) error { return s.skip(had[len(had)-1:]) }); got != c.want {
 			t.Errorf("%+v: got %q", c, got)
 		}
+	}
+}
+
+type twoBulletins struct{ *fake }
+
+func (twoBulletins) Bulletins(after string) (page bulletin.Page, _ error) {
+	if page.Cursor = "both"; after == "" {
+		page.Bulletins = []bulletin.Bulletin{{ID: "late", Body: []byte("the dam has broken")}, {ID: "early", Body: []byte("the school is open")}}
+	}
+	return page, nil
+}
+
+func TestAStreamThatLostItsBookmarkSkipsNoBulletinThatCameLate(t *testing.T) {
+	board := (&server{backend: twoBulletins{}}).bulletinTopic()
+	both, _, _ := board.read("")
+	sub := subscription{given: new(bookmarks), topics: [2]*topic{board}, once: true}
+	if err := sub.skip(both[1].ID); err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	sub.flow(t.Context(), func(n forward.Notification) error { got = append(got, n.ID); return nil })
+	if len(got) != 2 || got[0] != both[0].ID {
+		t.Errorf("after %s, a phone gets %v", both[1].ID, got)
 	}
 }
 

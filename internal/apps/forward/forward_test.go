@@ -3,11 +3,13 @@ package forward
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -185,6 +187,33 @@ func TestOnlyABulletinThatIsRefusedIsPassed(t *testing.T) {
 		}
 		if got != want || err == nil {
 			t.Errorf("with %d, the server gets %q: %v", status, got, err)
+		}
+	}
+}
+
+func TestABulletinOnWhichAServerKeepsFailingIsPassed(t *testing.T) {
+	const hangsUp = 0
+	for status, passes := range map[int]bool{500: true, 502: true, hangsUp: true, 429: false, 503: false} {
+		ids, got := make(chan string, 2*mostFailures), ""
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			id := r.Header.Get("Idempotency-Key")
+			io.Copy(io.Discard, r.Body)
+			if ids <- id; id == "first" && status == hangsUp {
+				panic(http.ErrAbortHandler)
+			} else if id == "first" {
+				w.WriteHeader(status)
+			}
+		}))
+		to, _ := url.Parse(server.URL)
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: warnedTwice{}}
+		for range mostFailures {
+			f.nextBulletin(t.Context())
+		}
+		for server.Close(); len(ids) > 0; {
+			got += <-ids + " "
+		}
+		if rest, inOrder := strings.CutPrefix(got, strings.Repeat("first ", mostFailures)); !inOrder || passes != (rest == "second ") {
+			t.Errorf("with %d, the server gets %q", status, got)
 		}
 	}
 }

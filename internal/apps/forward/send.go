@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/textproto"
 	"sync/atomic"
@@ -43,6 +44,15 @@ func refused(err error) bool {
 	status, _ := errors.AsType[httpStatus](err)
 	return status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusNotFound &&
 		status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
+}
+
+// stumbled reports whether a server is up, and has failed in a way that the item may have caused.
+func stumbled(err error) bool {
+	if reply, is := errors.AsType[*textproto.Error](err); is {
+		return reply.Code == 451
+	}
+	status, _ := errors.AsType[httpStatus](err)
+	return status == http.StatusInternalServerError || status == http.StatusBadGateway || errors.Is(err, io.EOF)
 }
 
 func (f *destination) patiently(ctx context.Context, item Item, try func(context.Context, Item) error) error {
