@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -59,14 +58,52 @@ func TestAFriendThatWasGivenUpAsTooSlowClosesNothingAgain(t *testing.T) {
 }
 
 func TestAFriendThatWasGivenUpAsTooSlowBringsBackTheRest(t *testing.T) {
-	knownissue.Expect(t, "A friend that was given up can return, and its mail still be lost")
 	w, unread := halfCaughtUp(t)
 	w.clinicDoesWithoutItsFriend()
 	w.Run(10 * time.Minute)
 	w.reads(resumption, unread...)
 }
 
+func TestAFriendThatWasGivenUpWhileSendingBringsBackTheRestAsItReturns(t *testing.T) {
+	for name, absence := range map[string]func(*towns){
+		"a restart": func(w *towns) { w.Kill("c1"); w.Start("c1") },
+		"a cut":     func(w *towns) { w.Cut("clinic", "c1"); w.Run(resumption); w.Restore("clinic", "c1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, unread := halfCaughtUp(t)
+			w.clinicDoesWithoutItsFriend()
+			w.Change("clinic", "c1", func(c *radio.Conditions) { c.KbitPerS = 10_000 })
+			absence(w)
+			w.Run(resumption)
+			w.reads(time.Second, unread...)
+		})
+	}
+}
+
+func TestAFriendThatIsGivenUpAgainIsLeftAloneForLonger(t *testing.T) {
+	w, unread := halfCaughtUp(t)
+	closed := func() bool { return !w.Node("clinic").Status().Mail.CaughtUp }
+	w.clinicDoesWithoutItsFriend()
+	w.within(6*time.Minute, "a second catch-up", closed)
+	w.Run(5 * time.Second)
+	w.clinicDoesWithoutItsFriend()
+	if w.RunUntil(55*time.Minute, closed) {
+		t.Error("it has closed again")
+	}
+	w.Run(10 * time.Minute)
+	w.reads(resumption, unread...)
+}
+
 func TestOneOfTwoFriendsThatWereGivenUpBringsBackItsMail(t *testing.T) {
+	oneOfTwoReturns(t, func(*towns) {})
+}
+
+func TestAFriendThatRunsOutOfRoomKeepsWhatWasPutOff(t *testing.T) {
+	oneOfTwoReturns(t, func(w *towns) { w.SetCopyLimit("c1", 600_000) })
+}
+
+func oneOfTwoReturns(t *testing.T, prepare func(*towns)) {
+	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
 	w.become(resumption, "delivered", w.write(0, "m1")...)
 	w.covered("clinic")
@@ -75,13 +112,18 @@ func TestOneOfTwoFriendsThatWereGivenUpBringsBackItsMail(t *testing.T) {
 	w.Run(time.Minute)
 	w.GiveUp("clinic", "c2")
 	w.clinicDoesWithoutItsFriend()
+	prepare(w)
 	w.Start("c1")
 	w.Run(time.Hour)
 	for range 60 { // enough for a trim
 		w.try("clinic", labelled("home", "photo", 30_000))
 		w.Run(5 * time.Second)
 	}
+	if got := len(w.Inbox("home")); got != 60 {
+		t.Errorf("%d of 60 photos have arrived", got)
+	}
 	w.Wipe("c2")
 	w.Start("c2")
 	w.reads(10*time.Minute, "m1")
+	w.covered("clinic")
 }

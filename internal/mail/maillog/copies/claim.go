@@ -73,7 +73,7 @@ func (g *Guard) askForProof(now time.Duration, f *friend, m *keeper.Message) boo
 		return (g.news(h.End()) || t.HasUnseen(h.Run)) && !g.putsOff(f.name, h.Mark)
 	})
 	if i < 0 {
-		f.putOff = slices.ContainsFunc(m.Held, func(h keeper.Holding) bool { return t.HasUnseen(h.Run) })
+		g.notePutOff(f, slices.ContainsFunc(m.Held, func(h keeper.Holding) bool { return t.HasUnseen(h.Run) }))
 		return false
 	}
 	// The first that is news should do. It may not begin a batch, so all are asked for behind it.

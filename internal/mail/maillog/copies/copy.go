@@ -85,7 +85,7 @@ func (c *Copier) hear(f *friend, m *keeper.Message) {
 	if m.Friends != c.roster.list {
 		c.friends.mergeList(m.Friends, m.Highest)
 	}
-	f.stale = c.holds(f, f.takeParcels(m.Held)) && !f.putOff // that stays until a trim needs the room
+	f.stale = c.holds(f, f.takeParcels(m.Held)) && !f.putOff
 	if f.stale && !c.freed {
 		c.replaced |= f.bit
 	}

@@ -34,12 +34,15 @@ func (g *Guard) GiveUp(now time.Duration, name identity.Name) error {
 	return nil
 }
 
-// doWithout forgoes for good what a friend is still sending, or that would close the node again at once.
-// A pause counts as the end of that, but not in two catch-ups in a row.
+// doWithout leaves what a friend has yet to send for a later catch-up. One that is still sending gets a respite.
+// A pause counts as the end of its sending, but not in two catch-ups in a row.
 func (g *Guard) doWithout(now time.Duration, f *friend) {
 	paused := now > f.heardAt+5*margin+f.transit(stream.Fragment) && !g.state.Term.GaveUp(f.name)
-	if g.catchUp != nil && (f.goneAt != wire.Never || paused) {
+	if g.catchUp != nil {
 		g.catchUp.Lapse(f.name)
+		if f.met && f.goneAt == wire.Never && !paused {
+			f.respite.begin(f)
+		}
 	}
 	f.givenUp = true
 	g.chooseAgain(now)

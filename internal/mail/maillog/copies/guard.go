@@ -257,7 +257,7 @@ func (g *Guard) talk(now time.Duration) (next time.Duration) {
 		return next
 	}
 	for _, f := range g.roster.friends {
-		if g.takeUp(now, f); g.roster.wanted(now, f) {
+		if next = min(next, g.takeUp(now, f)); g.roster.wanted(now, f) {
 			next = min(next, g.friends.talkTo(now, f))
 		}
 		next = min(next, f.watchAt(now), g.call(now, f))

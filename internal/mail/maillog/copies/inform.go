@@ -59,7 +59,7 @@ func (c *Copier) drop(now time.Duration, f *friend) {
 	if b := c.FirstOwed(f.bit, 0); b != nil {
 		floor = mark.Min(floor, b.Rare().From.First)
 	}
-	if !f.floor.Less(floor) || c.orphaned() || f.putOff && f.hasRoom(batch.Largest) {
+	if !f.floor.Less(floor) || c.orphaned() || f.putOff {
 		return
 	}
 	f.floor, f.stale = floor, floor != c.unneeded

@@ -48,7 +48,8 @@ type friend struct {
 	doubted bool      // it has made a claim that was not proved at once
 	highest mark.Mark // that it has synced
 	putOff  bool      // it holds batches that the log lacks; see putsOff
-	stale   bool      // it may hold batches that are of no more use
+	respite respite
+	stale   bool // it may hold batches that are of no more use
 
 	unsteady    bool // it is known to be, and stays so until this node tells it otherwise; see blind.go
 	neverSteady bool // see Friends.Linked
