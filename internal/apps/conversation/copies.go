@@ -164,7 +164,7 @@ func (b *Book) planNotes(awaited []mail.NoteKey) (drop []mail.NoteKey, add []mai
 		return nil, nil, err
 	}
 	noted, err := b.restore(keys, b.atEnd || b.full())
-	if err != nil {
+	if err = cmp.Or(err, diskError(b.sweepErr)); err != nil {
 		return nil, nil, err
 	}
 	b.readInInbox.Store(true)

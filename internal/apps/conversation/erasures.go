@@ -110,27 +110,6 @@ func (b *Book) noteKeys() ([]mail.NoteKey, error) {
 	return slices.DeleteFunc(keys, isErasure), nil
 }
 
-// sweep erases from the file what was erased from a later one, also if it is unread here. It tries only once, since each
-// try may fill the disk for a moment.
-func (b *Book) sweep() {
-	if !b.erasures.unswept || len(b.erasures.notes) == 0 {
-		return
-	}
-	b.erasures.unswept = false
-	found := false
-	b.file.scan(0, func(l line) bool {
-		if b.erasures.has(l) {
-			if found = true; b.isUnread(l) {
-				b.note(readMark(l.With, l.ID))
-			}
-		}
-		return true
-	})
-	if found {
-		b.trouble = b.rewrite(excess{}, b.erasures.filter())
-	}
-}
-
 // noteErasure comes before the erasure of some lines. A lack of room does not stop that, since erasing makes room.
 // It returns the keys of its notes, and of older ones that those make needless. It also returns the notes if they had no room.
 func (b *Book) noteErasure(with string, doomed func(line) bool) (noted, outdated []mail.NoteKey, refused []mail.Note, _ error) {

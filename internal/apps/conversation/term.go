@@ -11,14 +11,15 @@ import (
 // and sweeps the file once it is not. It returns the mailbox's term, or "" if that is closed for another reason.
 func (b *Book) enterTerm() (string, error) {
 	term, err := b.mailbox.Term()
-	if closed, is := errors.AsType[*mail.Closed](err); is && closed.Behind && b.size > 0 {
+	if closed, is := errors.AsType[*mail.Closed](err); is && b.size > 0 && (closed.Behind || b.file.unswept().size() != absent) {
 		return "", err
 	}
 	if err == nil && term != b.sweptIn && b.kept {
-		if _, err := b.noteKeys(); err == nil {
-			b.sweptIn = term
-			b.sweep()
+		if _, err := b.noteKeys(); err != nil {
+			return "", err
 		}
+		b.sweptIn = term
+		b.sweep()
 	}
 	return term, nil
 }

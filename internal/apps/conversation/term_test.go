@@ -3,6 +3,7 @@ package conversation
 import (
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -29,6 +30,35 @@ func TestAnOldFileNeverShowsWhatWasErased(t *testing.T) {
 	}
 	f.noteErr, f.catchUps = nil, 1
 	expect(t, b)
+}
+
+func TestASweepThatFailsShowsNothingErasedAndIsRepeated(t *testing.T) {
+	b, f := newBook(t)
+	check(t, errors.Join(b.Begin(), say(b, "secret")))
+	f.arrive("secret answer")
+	check(t, b.copyInbox())
+	putBack := copyOf(t, b.file)
+	check(t, errors.Join(b.MarkRead("b", []string{"0"}), b.Remove("b")))
+	putBack()
+	obstacle := string(b.file) + ".new"
+	check(t, os.Mkdir(obstacle, 0o700))
+	f.catchUps = 1
+	for range 2 {
+		b, f.noteErr = b.reopen(), nil
+		expect(t, b)
+		if _, err := b.stepNotes(); err == nil || b.covered() || len(b.unread) > 0 {
+			t.Errorf("the notes' step gives %v, with %d unread", err, len(b.unread))
+		}
+		f.noteErr = &mail.Closed{}
+		if page, err := b.reopen().Read(""); !errors.Is(err, mail.ErrCatchingUp) {
+			t.Errorf("during a start: %+v, %v", page, err)
+		}
+	}
+	f.noteErr = nil
+	check(t, os.Remove(obstacle))
+	catchUp(t, b)
+	f.noteErr = &mail.Closed{}
+	expect(t, b.reopen())
 }
 
 func TestAnOrdinaryStartHidesNoConversation(t *testing.T) {
