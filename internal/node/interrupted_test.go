@@ -94,6 +94,18 @@ func TestAFriendThatIsGivenUpAgainIsLeftAloneForLonger(t *testing.T) {
 	w.reads(resumption, unread...)
 }
 
+func TestAFriendThatWasGivenUpAsItWasNearlyDoneBringsBackTheRestAtOnce(t *testing.T) {
+	t.Parallel()
+	w, unread := twoTowns(t, 1, 1, 1000), labels("m", 1, 40)
+	w.become(resumption, "delivered", w.write(8000, unread...)...)
+	w.covered("clinic")
+	w.restart("clinic", w.Wipe)
+	w.Run(2 * time.Second)
+	w.clinicDoesWithoutItsFriend()
+	w.Run(resumption)
+	w.reads(time.Second, unread...)
+}
+
 func TestOneOfTwoFriendsThatWereGivenUpBringsBackItsMail(t *testing.T) {
 	oneOfTwoReturns(t, func(*towns) {})
 }

@@ -25,4 +25,6 @@ If it was still sending, that is put off for 5 minutes, or until it restarts or 
 
 **Weighed.** To fetch the rest while open would need a place on the disk that trims and purges leave alone.
 
-**Tests.** `TestAFriendThatWasGivenUpAsTooSlowBringsBackTheRest`, and the two after it.
+**Tests.** `TestAFriendThatWasGivenUpAsTooSlowBringsBackTheRest`, and the three after it.
+
+**Wrong guess.** At first even a quick friend got the respite. Seed 771000736 of `--aim mail` then lost none of the 45 letters that it had lost, but had mail 5 minutes late. A rest of under 5 s is now fetched at once.

@@ -34,13 +34,14 @@ func (g *Guard) GiveUp(now time.Duration, name identity.Name) error {
 	return nil
 }
 
-// doWithout leaves what a friend has yet to send for a later catch-up. One that is still sending gets a respite.
-// A pause counts as the end of its sending, but not in two catch-ups in a row.
+// doWithout leaves what a friend has yet to send for a later catch-up. One that is still sending gets a respite, unless it
+// has paused or is nearly done. Neither is believed in two catch-ups in a row.
 func (g *Guard) doWithout(now time.Duration, f *friend) {
-	paused := now > f.heardAt+5*margin+f.transit(stream.Fragment) && !g.state.Term.GaveUp(f.name)
-	if g.catchUp != nil {
-		g.catchUp.Lapse(f.name)
-		if f.met && f.goneAt == wire.Never && !paused {
+	const nearlyDone = 5 * time.Second
+	if c := g.catchUp; c != nil {
+		c.Lapse(f.name)
+		slow := now <= f.heardAt+5*margin+f.transit(stream.Fragment) && f.wait(now, int(c.lacking)) > nearlyDone
+		if f.met && f.goneAt == wire.Never && (slow || g.state.Term.GaveUp(f.name)) {
 			f.respite.begin(f)
 		}
 	}
