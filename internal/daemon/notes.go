@@ -55,8 +55,9 @@ func (d *daemon) Term() (term string, err error) {
 	return term, err
 }
 
-func (d *daemon) InFirstTerm() (first bool) {
-	return d.read(func(time.Duration) error { first = d.node.InFirstTerm(); return nil }) == nil && first
+func (d *daemon) TermOfRun(run uint64) (term uint64, known bool) {
+	err := d.read(func(time.Duration) error { term, known = d.node.TermOfRun(run); return nil })
+	return term, known && err == nil
 }
 
 // adoptStrayNotes gives the node's own conversations what was freed by people whom a catch-up has not brought back.

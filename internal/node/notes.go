@@ -33,5 +33,5 @@ func (n *Node) Purge(now time.Duration, done func(error)) { n.mail.Purge(now, do
 // Term names the time since the node last caught up.
 func (n *Node) Term(now time.Duration) (string, error) { return n.mail.Term(now) }
 
-// InFirstTerm is [mailbox.Box.InFirstTerm].
-func (n *Node) InFirstTerm() bool { return n.mail.InFirstTerm() }
+// TermOfRun is [mailbox.Box.TermOfRun].
+func (n *Node) TermOfRun(run uint64) (term uint64, known bool) { return n.mail.TermOfRun(run) }

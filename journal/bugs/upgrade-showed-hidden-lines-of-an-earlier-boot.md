@@ -18,8 +18,18 @@ Hidden lines came back if no line that the erasure names followed them in their 
 
 **Fix.** A line's number is its place in the log, and places run on through the boots of one term. So on a node that has never caught up, an erasure with a higher number than all of a file's came after them. `TestAnEarlierReleasesErasureReachesAHiddenFileThatHasNoneOfItsLines` shows it.
 
+## After a catch-up
+
+Places then begin again, and a run does not show its term.
+
+**Fix.** A run is a hash of a boot and its term. The log knows every boot of its present term, and the last 128 before. So it finds a run's term by trying those, and lines are ordered by term and then by number.
+A file with a run that is not found loses nothing by this rule.
+
+**Tests.** `TestAnEarlierReleasesErasureReachesSuchAFileAfterACatchUp`, `TestAnEarlierReleasesErasureTakesNoLineThatMayBeLater`, `TestRunsAreInOrderThroughRestartsAndCatchUps`. On real nodes, `upgrade_shows_hidden_lines_after_a_catch_up` fails without it.
+
 ## Still open
 
-After a catch-up, places begin again, and a run does not show its term. `TestAnEarlierReleasesErasureReachesSuchAFileAfterACatchUp` is expected to fail.
+The log cannot place a run whose boot it has lost or forgotten, whose term forked on an old image, or which turned up late. Nor can it place an erasure that names only sent lines.
+`TestAnEarlierReleasesErasureReachesSuchAFileFromARunThatTheLogCannotPlace` is expected to fail.
 
 Counting any erasure in a run that a file lacks was rejected by reading. Runs are hashes and erasures have no time, so it would also take letters that came after the removal, which have no other copy. The lines' times could order the runs, but a wrong clock would then lose letters.

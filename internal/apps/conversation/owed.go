@@ -80,15 +80,12 @@ func (b *Book) eraseOwed() error {
 }
 
 // Releases up to 9ca07a8 left no such word. There, the sign of an erasure in the other file is that it names a line
-// which this one still has, or reaches past all that this one has had of a run. Until a node's first catch-up, the
-// numbers of all its runs are in order, so it can reach past all of them too.
+// which this one still has, or reaches past all that this one has had of a run. Where the log can put the
+// runs in order, it can reach past all of them too.
 
 // missed returns a test of whether such an erasure would have taken a line of f, if the other file had had it as read.
 func (b *Book) missed(f file, own, other *contents) func(line) bool {
-	e, later := &b.erasures, map[messageKey]bool{}
-	if b.mailbox.InFirstTerm() {
-		later = e.extents.pastAll(own.spans)
-	}
+	e, runs := &b.erasures, map[uint64]bool{}
 	earlier, overtaken := map[string][]messageKey{}, map[messageKey]bool{}
 	f.scan(0, func(l line) bool {
 		if e.has(l) {
@@ -98,9 +95,11 @@ func (b *Book) missed(f file, own, other *contents) func(line) bool {
 			delete(earlier, l.With)
 		} else if l.Kind == client.EntryReceived {
 			earlier[l.With] = append(earlier[l.With], keyOf(l.With, l.ID))
+			runs[l.Run] = true
 		}
 		return true
 	})
+	later := b.erasedPastAll(own.spans, runs)
 	return func(l line) bool {
 		key := keyOf(l.With, l.ID)
 		if l.Kind != client.EntryReceived || other.received[key] {
@@ -111,14 +110,23 @@ func (b *Book) missed(f file, own, other *contents) func(line) bool {
 	}
 }
 
-// pastAll returns those with whom some extent has a higher number than any of the spans.
-func (all extents) pastAll(spans map[uint64]span) map[messageKey]bool {
-	last, with := uint64(0), map[messageKey]bool{}
-	for _, s := range spans {
-		last = max(last, s.To)
+// erasedPastAll returns those with whom some erasure names a later message than any of the spans has. It takes the
+// runs of the file's received lines, since those of sent ones have no known term.
+func (b *Book) erasedPastAll(spans map[uint64]span, received map[uint64]bool) map[messageKey]bool {
+	last, with := []uint64{0, 0}, map[messageKey]bool{}
+	for run, s := range spans {
+		term, known := b.mailbox.TermOfRun(run)
+		if !known && received[run] {
+			return nil
+		}
+		if end := []uint64{term, s.To}; known && slices.Compare(end, last) > 0 {
+			last = end
+		}
 	}
-	for strand, list := range all {
-		with[strand.with] = with[strand.with] || list[len(list)-1].To > last
+	for strand, list := range b.erasures.extents {
+		if term, known := b.mailbox.TermOfRun(strand.run); known && slices.Compare([]uint64{term, list[len(list)-1].To}, last) > 0 {
+			with[strand.with] = true
+		}
 	}
 	return with
 }

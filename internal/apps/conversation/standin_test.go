@@ -143,8 +143,27 @@ func TestAnEarlierReleasesErasureReachesAHiddenFileThatHasNoneOfItsLines(t *test
 }
 
 func TestAnEarlierReleasesErasureReachesSuchAFileAfterACatchUp(t *testing.T) {
-	knownissue.Expect(t, "The upgrade can bring back lines that 9ca07a8 hid and then failed to erase")
 	eraseBesideAHiddenFile(t, 3, false, 1)
+	eraseBesideAHiddenFile(t, 13, false, 1)
+}
+
+func TestAnEarlierReleasesErasureReachesSuchAFileFromARunThatTheLogCannotPlace(t *testing.T) {
+	knownissue.Expect(t, "The upgrade can bring back lines that 9ca07a8 hid and then failed to erase")
+	eraseBesideAHiddenFile(t, 103, false, 1)
+}
+
+func TestAnEarlierReleasesErasureTakesNoLineThatMayBeLater(t *testing.T) {
+	b, f := newBook(t)
+	f.catchUps = 2
+	b.erasures.extents = gather([]extent{{strandOf(11, "b"), span{40, 50}}})
+	for end, want := range map[place]bool{
+		{Run: 1, Number: 90}: true, {Run: 13, Number: 30}: true, {Run: 13, Number: 60}: false, {Run: 21, Number: 2}: false, {Run: 101, Number: 2}: false,
+	} {
+		spans := map[uint64]span{3: {1, 1}, end.Run: {1, end.Number}, 999: {1, 70}}
+		if got := b.erasedPastAll(spans, map[uint64]bool{3: true, end.Run: true}); len(got) > 0 != want {
+			t.Errorf("for a file that ends at %+v: %v", end, got)
+		}
+	}
 }
 
 // The hidden file has run 1. If shared, both files have its last message.

@@ -9,7 +9,13 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func (f *fake) InFirstTerm() bool { return f.catchUps == 0 }
+// The tens of a run are its term. After a catch-up, runs from 100 on are not known.
+func (f *fake) TermOfRun(run uint64) (uint64, bool) {
+	if f.catchUps == 0 {
+		return 0, true
+	}
+	return run / 10, run < 100
+}
 
 func (f *fake) Term() (string, error) {
 	if f.noteErr != nil {

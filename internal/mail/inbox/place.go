@@ -17,7 +17,21 @@ func (in *Inbox) placeInRun(series int, key mark.Mark) mail.Place {
 		series += len(in.entries)
 	}
 	keptIn, _ := in.log.Past.Late(m)
+	return mail.Place{Run: runOf(m, series, keptIn), Number: m.Place}
+}
+
+func runOf(m mark.Mark, series int, keptIn mark.Term) uint64 {
 	run := binary.BigEndian.AppendUint32(make([]byte, 0, 32), m.Boot)
 	sum := sha256.Sum256(keptIn.Append(m.Term.Append(append(run, byte(series)))))
-	return mail.Place{Run: binary.BigEndian.Uint64(sum[:]) | 1, Number: m.Place}
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+// TermOfRun finds a run among those of the log's boots. It does not know one that turned up late, or was adopted.
+func TermOfRun(log *maillog.Log, run uint64) (_ mark.Term, known bool) {
+	for _, boot := range log.BootsInLine() {
+		if runOf(boot, 0, 0) == run || runOf(boot, 1, 0) == run {
+			return boot.Term, true
+		}
+	}
+	return 0, false
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -72,7 +73,11 @@ func (b *Box) Term(now time.Duration) (string, error) {
 	return strconv.FormatUint(b.log.MAC('T', b.log.Term().Append(nil)), 36), nil
 }
 
-// InFirstTerm reports whether the log is open, and has never caught up. The numbers of all its places are then in order.
-func (b *Box) InFirstTerm() bool {
-	return b.annex != nil && b.log.Term() == mark.FirstTerm(b.Generation())
+// TermOfRun orders the runs of an open log. Those of one term have their numbers in order.
+func (b *Box) TermOfRun(run uint64) (_ uint64, known bool) {
+	if term := b.log.Term(); b.annex == nil || term == mark.FirstTerm(b.Generation()) {
+		return uint64(term), b.annex != nil
+	}
+	term, known := inbox.TermOfRun(b.log, run)
+	return uint64(term), known
 }

@@ -143,6 +143,18 @@ func (t *Term) descends(from mark.Term) bool {
 // Stray reports whether an earlier term is one that the log has not come from.
 func (t *Term) Stray(id mark.Term) bool { return !t.descends(id) }
 
+// BootsInLine returns a mark of each known boot, but for terms that have forked or are stray. Among those, a higher
+// mark is a later one. It takes the boots of this term.
+func (t *Term) BootsInLine(present Lineage) (boots []mark.Mark) {
+	for boot := range present {
+		boots = append(boots, mark.Mark{Term: boot.term, Boot: boot.boot})
+	}
+	for _, run := range t.boots {
+		boots = append(boots, run.Mark)
+	}
+	return slices.DeleteFunc(boots, func(m mark.Mark) bool { return m.Term != t.ID && (t.Stray(m.Term) || t.forks.count(m.Term) > 0) })
+}
+
 // Had reports whether the log had, in that term, a key that it has now. If that is not known, it did not.
 func (t *Term) Had(in mark.Term, key mark.Mark) bool {
 	switch {
