@@ -21,6 +21,8 @@ type People interface {
 	RemovePerson(identity.Name) error
 }
 
+var errNoPerson = refusal(http.StatusUnauthorized, "unauthorized", "this node no longer has the person whose token this is: she was removed, or the record of her was lost with a disk")
+
 type deskKey struct{}
 
 // deskOf is the only way to mail, and only a route that a person may call has one.
@@ -77,7 +79,7 @@ func (s *server) deskFor(r *http.Request) (Desk, error) {
 	case c.Rights == access.Person && (named == "" || string(named) == c.Label):
 		desk, err := s.backend.Desk(mail.Person{Name: c.Label, Tray: c.Tray})
 		if errors.Is(err, mail.ErrNoSuchPerson) {
-			err = errRevoked
+			err = errNoPerson
 		}
 		return desk, err
 	case named != "" && c.Grant != owner:

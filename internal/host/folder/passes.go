@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // Register is the file of a node's [access.Register].
@@ -21,6 +22,7 @@ func Register(dir string) Small { return Small{filepath.Join(dir, "revocations")
 // TokenFiles is one reading of the limited tokens and those of people.
 type TokenFiles struct {
 	Tokens  []access.Token
+	Tenants []mail.Tenant
 	Damage  error // of the files that hold no token
 	Failure error // of the disk, so there may be more
 
@@ -35,7 +37,9 @@ func ReadTokens(dir string) (f TokenFiles) {
 		for _, label := range labelsAmong(entries, prefix) {
 			switch token, err := readTokenFile(dir, prefix, label); {
 			case err == nil:
-				f.Tokens = append(f.Tokens, token)
+				if f.Tokens = append(f.Tokens, token); prefix == personPrefix {
+					f.Tenants = append(f.Tenants, tenantOf(dir, token))
+				}
 				continue
 			case Unreadable(err):
 				f.Failure = err
