@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // loseAllDisks leaves no copy of anything that those nodes had in their logs, unless another node has one.
@@ -82,4 +83,15 @@ func TestATokenOfAPersonWhomTheLogLacksIsNotCalledRevoked(t *testing.T) {
 	if me, err := ana.Me(ctx); statusOf(me, err) != http.StatusUnauthorized || !strings.Contains(err.Error(), "lost") {
 		t.Errorf("she is told %v", err)
 	}
+}
+
+func TestTheOwnerGetsNoMailOfAPersonWhoseTokenIsLostToo(t *testing.T) {
+	knownissue.Expect(t, "A lost person's mail can go to the node's owner")
+	members := line(t, 2)
+	home, shelter := members[0], members[1]
+	shelter.do("person", "add", "ana")
+	check(t, folder.RevokePersonToken(shelter.dir, "ana")) // as a restore does
+	loseAllDisks(members...)
+	home.try("", "send", "ana@"+shelter.name, "for ana", "--wait")
+	holdsJust(t, shelter.api)
 }

@@ -13,6 +13,6 @@
 - Writing the note again. It would replace a removal that a friend brings back later.
 - Giving her every letter for her name. Only the lost note said whether another had it before. So she counts as a successor: a letter expires unless it is newer than her token's file or than this boot, and a forward needs `person_id`.
 
-**Test.** `TestAPersonKeepsHerMailWhenTheListOfPeopleIsLost` and `TestATokenOfAPersonWhomTheLogLacksIsNotCalledRevoked`. Two storms that had 1,378 letters shown in another's inbox had none with the fix. Three scripts that add a lost person again now delete her token first, since the node otherwise still has her.
+**Test.** `TestAPersonKeepsHerMailWhenTheListOfPeopleIsLost` and `TestATokenOfAPersonWhomTheLogLacksIsNotCalledRevoked`. Two storms that had 1,378 showings in another's inbox had none with the fix. Three scripts that add a lost person again now delete her token first, since the node otherwise still has her.
 
 **What is left.** The owner still gets her mail if her token's file is lost too, as at a restore, or cannot be read as the log opens. So it does if only an older note of her name comes back. If a folder from before her removal is put back, and no note of her name is left, she is present again.
