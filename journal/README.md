@@ -136,6 +136,7 @@ Each file here is one design decision: the problem, every option with its number
 - [The lab's judge, after mail was rebuilt](judges.md)
 - [The judges, at the limits and after outages](judges-read-the-disks.md)
 - [Checking the promises from outside](promise-check.md)
+- [Sorting the storms of lost disks](storms-of-lost-disks.md)
 - [Is the node wrong, or the check?](audit-rules.md)
 - [The audit of wire version 3](audit-of-version-3.md)
 - [An independent check of the new mail, its judges and its tests](independent-check.md)
