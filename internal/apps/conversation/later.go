@@ -61,7 +61,7 @@ func (b *Book) FreeRead(ctx context.Context, ack func(cursor string) error, rele
 	if err == nil && len(shown.Others) > 0 {
 		err = release(shown.End, shown.Others)
 	}
-	if err == nil {
+	if err == nil && len(shown.Others) == 0 { // another reader may still need those
 		b.marks.CompareAndSwap(marks, 0)
 	}
 	return err

@@ -161,6 +161,21 @@ func TestAPersonFreesWhatSheHasReadBehindAnUnreadMessage(t *testing.T) {
 	}
 }
 
+func TestReadMailThatAnotherReaderNeededIsReleasedAgain(t *testing.T) {
+	f, s := newFake(), idleShelf(t, t.TempDir(), folder.InFolder, 1<<30, 1<<30)
+	b := begun(t, s, ana, f)
+	f.arrive("unread")
+	looksAt(t, b, "", "read")
+	check(t, b.FreeLater())
+	for _, needed := range []bool{true, false} {
+		check(t, b.FreeRead(t.Context(), nil, func(string, map[mail.Entry]bool) error { return nil }))
+		if again := s.Freeable()[ana] != nil; again != needed {
+			t.Errorf("it is in the inbox: %v; it will be released again: %v", needed, again)
+		}
+		f.inbox = f.inbox[:1]
+	}
+}
+
 func TestWhatThePageFreedOutlivesTheDisk(t *testing.T) {
 	b, f := newBook(t)
 	check(t, b.Begin())

@@ -79,3 +79,44 @@ func TestAPersonWhomAnEarlierReleaseRemovedLeavesTheLog(t *testing.T) {
 		t.Error("the log still has it")
 	}
 }
+
+func TestASecondErasureTakesWhatTheFirstHasLookedAt(t *testing.T) {
+	r, text := newRig(t), []byte("do not tell him where I am")
+	r.own.box.Purge(r.now, func(error) {})
+	r.own.box.Send(r.now, mail.Offer{To: "pal", Body: text, Deadline: time.Hour}, func(mail.Accepted, error) {})
+	if r.run(time.Minute); !r.own.diskHas(text) {
+		t.Fatal("the log never had it")
+	}
+	r.own.box.Purge(r.now, func(error) {})
+	if r.run(time.Minute); r.own.diskHas(text) {
+		t.Error("the log still has it")
+	}
+}
+
+func TestARemovedPersonsLetterLeavesTheLogAfterItHasWaitedForRoom(t *testing.T) {
+	r, text := newRig(t), []byte("do not tell him where I am")
+	ana, bo := mail.Person{Name: "ana", Tray: 1 << 20}, mail.Person{Name: "bo", Tray: 1 << 21}
+	r.own.box.People().Add(r.now, ana, func(error) {})
+	r.pal.box.People().Add(r.now, bo, func(error) {})
+	toBo := func(from *desk, author mail.Tray, body []byte) {
+		offer := mail.Offer{To: "pal", Body: body, Deadline: time.Hour, Author: author}
+		offer.Person = "bo"
+		from.box.Send(r.now, offer, func(mail.Accepted, error) {})
+		r.run(time.Second)
+	}
+	for r.run(time.Second); r.pal.box.Tray(bo.Tray).Used() < 1; {
+		toBo(r.pal, mail.OwnTray, make([]byte, mail.MaxBody))
+	}
+	toBo(r.own, mail.OwnTray, []byte("hello"))
+	toBo(r.own, ana.Tray, text)
+	r.own.box.People().Remove(r.now, ana, nil, func(error) {})
+	if r.run(time.Minute); r.pal.diskHas(text) {
+		t.Fatal("it has not waited")
+	}
+	_, cursor, _ := r.pal.box.Tray(bo.Tray).Inbox(r.now, "", 1000)
+	entries, _ := r.pal.box.Tray(bo.Tray).Passed(r.now, []string{cursor})
+	r.pal.box.Free(r.now, entries, func(error) {})
+	if r.run(5 * time.Minute); !r.pal.diskHas(text) || r.own.diskHas(text) {
+		t.Errorf("it has arrived: %v; its sender's log has it: %v", r.pal.diskHas(text), r.own.diskHas(text))
+	}
+}

@@ -1,6 +1,7 @@
 package maillog
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -50,6 +51,7 @@ type purge struct {
 
 	suspects []uint64 // the indexes on the disk that may still have such texts
 	seen     uint64   // and all from this one on
+	later    uint64   // the first that was seen to have a record from after the erasure, or 0
 	backoff  time.Duration
 	pass     *pass
 }
@@ -67,6 +69,13 @@ type pass struct {
 func (l *Log) Purge(now time.Duration) mark.Mark {
 	p := &l.trimmer.purge
 	p.asked, p.done, p.at = l.Append(now, []byte{batch.KindPurge}).Mark, false, min(p.at, now+passPause)
+	if p.later != 0 {
+		again := func(index uint64) bool { return index >= p.later }
+		if p.suspects = slices.DeleteFunc(p.suspects, again); p.pass != nil {
+			p.pass.todo = slices.DeleteFunc(p.pass.todo, again)
+		}
+		p.seen, p.later = min(p.seen, p.later), 0
+	}
 	return p.asked
 }
 
@@ -134,7 +143,7 @@ func (t *trimmer) planStep(s *pass) {
 			p.seen++
 		}
 		onDisk := t.log.host.Read(disk.Own, index)
-		text, blanked := t.blankOnDisk(onDisk)
+		text, blanked := t.blankOnDisk(index, onDisk)
 		if blanked != nil {
 			s.replace[index] = blanked
 		}
@@ -147,7 +156,7 @@ func (t *trimmer) planStep(s *pass) {
 
 // blankOnDisk returns the highest state of a batch's texts, and what is to replace it if any is dead. A batch that is not
 // the log's only waits to be dropped, and becomes zeros.
-func (t *trimmer) blankOnDisk(onDisk []byte) (most Text, blanked []byte) {
+func (t *trimmer) blankOnDisk(index uint64, onDisk []byte) (most Text, blanked []byte) {
 	run, body, err := local.ParseOnDisk(onDisk)
 	if err != nil || keeper.IsParcel(run.Mark) {
 		return NoText, nil
@@ -155,6 +164,9 @@ func (t *trimmer) blankOnDisk(onDisk []byte) (most Text, blanked []byte) {
 	i := t.row.Search(t.log.Key(run.Mark))
 	if i == len(t.row.Batches) || t.row.Batches[i].Mark != run.Mark {
 		return DeadText, make([]byte, len(onDisk))
+	}
+	if p := &t.purge; p.asked.Less(t.row.Batches[i].EndKey()) && (p.later == 0 || index < p.later) {
+		p.later = index
 	}
 	body = t.row.Batches[i].Blank(body, func(record Record) []byte {
 		text, bare := t.blank(record)

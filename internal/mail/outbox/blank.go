@@ -2,9 +2,11 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -33,4 +35,12 @@ func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
 		r.Bytes(letter.MaxTrailer)
 	}
 	return maillog.DeadText, slices.Concat([]byte{kindLetter, record.Data[1] | lapsedFlag}, r.Rest())
+}
+
+// repeatPurge follows a body that was written again under a new number, so that an erasure since the old one still covers it.
+func (o *Outbox) repeatPurge(now time.Duration, old mark.Mark, body []byte) {
+	if len(body) > 0 && o.log.PurgedAfter(o.log.Key(old)) {
+		o.log.Join()
+		o.log.Purge(now)
+	}
 }

@@ -48,7 +48,9 @@ func (q *queue) raiseNumbers(now time.Duration, last mark.Mark) {
 			return
 		}
 		m.tag = cmp.Or(m.tag, letter.MovedTag(m.number))
+		was := m.number
 		o.renumber(now, m, body)
+		o.repeatPurge(now, was, body)
 	}
 }
 

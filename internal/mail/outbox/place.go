@@ -41,11 +41,12 @@ func (o *Outbox) list(m *message) {
 
 // leaveSiding puts a letter in line.
 func (o *Outbox) leaveSiding(now time.Duration, m *message, body []byte) {
-	presumed := m.presumed
+	presumed, was := m.presumed, m.number
 	o.places[m] = m.place()
 	o.dequeue(now, m)
 	m.number, m.size, m.presumed = none, len(body)+len(m.trailer), presumed
 	o.number(now, m, body, nil)
+	o.repeatPurge(now, was, body)
 }
 
 // leaveToLapse comes just before a lapse. The destination then refuses the letter by its key, which no loss here undoes.
