@@ -172,7 +172,7 @@ func TestReadMailThatAnotherReaderNeededIsReleasedAgain(t *testing.T) {
 		if again := s.Freeable()[ana] != nil; again != needed {
 			t.Errorf("it is in the inbox: %v; it will be released again: %v", needed, again)
 		}
-		f.inbox = f.inbox[:1]
+		f.inbox[1].ID = "another" // since the cursors are indexes
 	}
 }
 
