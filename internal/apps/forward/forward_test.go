@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"harborline.example/voltmesh/client"
@@ -244,4 +245,35 @@ func TestABulletinThatEndsDuringARefusalIsNotSent(t *testing.T) {
 	if _, err := f.nextBulletin(t.Context()); err == nil || len(node.requests) != 1 {
 		t.Errorf("the server gets %d requests: %v", len(node.requests), err)
 	}
+}
+
+// skipping has lost its first message once it is told so.
+type skipping struct {
+	numbered
+	skipped *atomic.Bool
+}
+
+func (s skipping) Next(reader identity.Name, after string) ([]client.Message, string, error) {
+	if after == "" && s.skipped.Load() {
+		after = "1"
+	}
+	return s.numbered.Next(reader, after)
+}
+
+func TestASkipEndsTheForwardsPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tries atomic.Int32
+		node := skipping{skipped: new(atomic.Bool)}
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: &url.URL{Scheme: "none"}}}, node: node}
+		go repeat(t.Context(), node.InboxGrowth, f.wasSkipped, func(ctx context.Context) (bool, error) {
+			tries.Add(1)
+			return f.nextMessage(ctx)
+		})
+		time.Sleep(time.Minute)
+		before := tries.Load()
+		node.skipped.Store(true)
+		if time.Sleep(time.Second); before > 9 || tries.Load() == before {
+			t.Errorf("%d tries before the skip, and %d a second later", before, tries.Load())
+		}
+	})
 }
