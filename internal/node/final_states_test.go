@@ -33,18 +33,31 @@ func TestDeliveredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.
 }
 
 func TestDeliveredOutlastsALostDiskIfItsFriendFailsAtThatWrite(t *testing.T) {
-	knownissue.Expect(t, "Delivered can go back to pending")
+	knownissue.Expect(t, "Delivered or expired can be taken back")
 	w := twoTowns(t, 1, 1, 10_000)
-	ids := w.leaves("m1")
+	w.keepsStateThoughH1FailsNow(w.leaves("m1")[0])
+}
+
+func TestExpiredOutlastsALostDiskIfItsFriendFailsAtThatWrite(t *testing.T) {
+	knownissue.Expect(t, "Delivered or expired can be taken back")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	id := w.accept(due("clinic", "m1", resumption)).ID
+	w.Run(2 * resumption)
+	w.Start("clinic")
+	w.keepsStateThoughH1FailsNow(id)
+}
+
+func (w *towns) keepsStateThoughH1FailsNow(id string) {
 	w.SetDiskFailing("h1", true)
 	w.Run(resumption)
-	before := w.state(ids[0])
+	before := w.state(id)
 	w.each(w.Kill, "clinic", "home")
 	w.SetDiskFailing("h1", false)
 	w.Wipe("home")
 	w.Start("home")
 	w.opens("home")
-	w.become(0, before, ids...)
+	w.become(resumption, before, id)
 }
 
 // The home restarts with m2 unsent, and the clinic has m1 of a higher term. The home cannot tell which was offered first.

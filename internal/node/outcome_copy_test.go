@@ -21,3 +21,27 @@ func TestALetterWithACopyIsNotDeliveredWhileNoFriendCanStoreThat(t *testing.T) {
 		w.reads(resumption, "m1", "m2")
 	}
 }
+
+func TestALetterWithACopyDoesNotExpireWhileNoFriendCanStoreThat(t *testing.T) {
+	bothWays(t, "the disk is lost", func(t *testing.T, lost bool) {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.Kill("clinic")
+		id := w.accept(due("clinic", "m1", time.Minute)).ID
+		w.SetDiskFailing("h1", true)
+		w.Run(2 * time.Minute)
+		w.Start("clinic")
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.Run(time.Minute)
+		before := w.state(id)
+		if lost {
+			w.Kill("clinic")
+			w.lose("home", w.Wipe)
+			w.Run(resumption)
+			w.become(0, before, id)
+			w.Start("clinic")
+		}
+		w.SetDiskFailing("h1", false)
+		w.become(resumption, "expired", id)
+		w.reads(resumption, "m2")
+	})
+}
