@@ -52,4 +52,7 @@ Each takes a lost disk at both ends, and gives a true `unknown`. In the other pa
 **Not built.** A friend that stayed on could say that its link was down only briefly. That would pass both scripts, whose disks are replaced in a second, and help nobody else.
 A node could also refuse to act alone behind 891f273. That stops mail after one fault, and says nothing of what 9ca07a8 did.
 
+**The other past needs no long cut,** though a second reading took it to. In the simulator, with one friend's disk failing, a letter was taken 1.04 s after the link to the other friend was cut. That includes the destination's start.
+So a friend's word that it had only a brief cut would give a double, unless senders first waited before acting alone. 9ca07a8 does not wait, and no wait within the 30 s is as long as replacing a disk.
+
 `TestLimitLostHistoryALetterThatMayHaveLeftUnnotedIsUnknown` plays the pasts, with a friend that restarts in place of 891f273. Nobody else has tried to refute this.
