@@ -1,4 +1,4 @@
-# `unconfirmed` is listed twice after a lost disk (KL6, open)
+# `unconfirmed` is listed twice after a lost disk (KL6, open past 32)
 
 **Found by** a tester's fuzzer on real processes, twice. The manual allowed it only for a node that was alone, but there a friend was on.
 
@@ -9,4 +9,11 @@
 **Not built.** A cursor could carry the deadline of the last lapse that it has passed, so this is no limit, and it has left "Done alone". But twins, alerts and late witnesses all move deadlines, and late mail has some that never lapsed.
 Each mistake there would hide a failure for good, which is worse than a repeat.
 
-**Tests.** `TestAFailureWhoseCopyIsOnItsWayIsListedOnce` is expected to fail. `TestAFailureThatHasACopyIsListedOnce` passes.
+**Fix.** A cursor names the last 32 letters whose lapses it was shown with no copy, as the inbox's cursors name entries. Their lapses are not listed to it again.
+A name is a hash of the letter's number and rests on no deadline. So it hides only a row that this reader has had, and never a final state.
+
+**Cost.** Such a cursor is up to 259 characters longer. If a cancel is undone by a lost disk, a reader that saw it is not told again when the letter passes its deadline.
+
+**Left.** A reader that has had over 32 such lapses can get them all again. So it can if every friend that had the copy loses its disk too.
+
+**Tests.** `TestAFailureWhoseCopyIsOnItsWayIsListedOnce` now passes, and also checks that unread failures are still listed. `TestManyFailuresWhoseCopiesAreOnTheirWayAreListedOnce` is expected to fail.

@@ -142,7 +142,7 @@ func TestTheEndOfALongAlertHoldsForAllAndWritesLittle(t *testing.T) {
 		}
 		s.restart()
 		s.Wait(10 * time.Minute)
-		if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != fewLetters {
+		if list, err := s.outbox.Outcomes(&feed.Cursor{}, &feed.Names{}, 2*len(a.Names)); len(list) != fewLetters {
 			t.Errorf("%d outcomes, %v", len(list), err)
 		}
 	}
@@ -239,7 +239,7 @@ func TestALetterToANameOnALongListHoldsUpNoOtherMail(t *testing.T) {
 
 func TestTheFeedHasALongAlertsFailuresAtItsDeadline(t *testing.T) {
 	s, a := ended(t, false)
-	if list, err := s.outbox.Outcomes(&feed.Cursor{}, 2*len(a.Names)); len(list) != fewLetters {
+	if list, err := s.outbox.Outcomes(&feed.Cursor{}, &feed.Names{}, 2*len(a.Names)); len(list) != fewLetters {
 		t.Errorf("%d outcomes, %v", len(list), err)
 	}
 }

@@ -30,14 +30,22 @@ type ownDesk struct {
 }
 
 func (d ownDesk) Outcomes(now time.Duration, after string, limit int) ([]mail.Outcome, string, error) {
-	return page(d.box, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) {
+	lapsed, err := feed.ParseNames(after)
+	if err != nil {
+		return nil, "", err
+	}
+	list, cursor, err := page(d.box, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) {
 		missed := after != "" && d.Outbox.Missed(c)
-		list, err := d.Outbox.Outcomes(c, limit)
+		list, err := d.Outbox.Outcomes(c, &lapsed, limit)
 		if missed && len(list) > 0 {
 			list = slices.Insert(list, 0, mail.Gap)
 		}
 		return list, err
 	})
+	if err == nil && len(lapsed) > 0 {
+		cursor += lapsed.Suffix(mail.OwnTray)
+	}
+	return list, cursor, err
 }
 
 func (d ownDesk) Inbox(now time.Duration, after string, limit int) ([]mail.Message, string, error) {

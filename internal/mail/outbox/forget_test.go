@@ -51,7 +51,7 @@ func TestACursorThatHasMissedOutcomesIsToldOnce(t *testing.T) {
 	s.Own.Size = 1 << 20
 	var c feed.Cursor
 	s.deliverKeys(0, 1)
-	if s.o.Outcomes(&c, 1); s.o.Missed(&c) {
+	if s.o.Outcomes(&c, &feed.Names{}, 1); s.o.Missed(&c) {
 		t.Error("it is told with nothing forgotten")
 	}
 	s.churn()
@@ -59,7 +59,7 @@ func TestACursorThatHasMissedOutcomesIsToldOnce(t *testing.T) {
 	if s.restart(); !s.o.Missed(&c) {
 		t.Error("it is not told")
 	}
-	if s.o.Outcomes(&c, 1<<20); s.o.Missed(&c) {
+	if s.o.Outcomes(&c, &feed.Names{}, 1<<20); s.o.Missed(&c) {
 		t.Error("it is told again")
 	}
 }

@@ -141,7 +141,8 @@ func (o *Outbox) Sent(now time.Duration, id string) (mail.Outcome, error) {
 func (o *Outbox) IDOf(offer *mail.Offer) string { return o.id(&message{tag: o.tagger.Tag(offer)}) }
 
 // Outcomes returns at most limit changes of state, and moves the cursor past them.
-func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err error) {
+// A lapse is listed before it has a copy, and is written anew if the disk is lost. So the cursor names such letters.
+func (o *Outbox) Outcomes(c *feed.Cursor, lapsed *feed.Names, limit int) (list []mail.Outcome, err error) {
 	listed := *c
 	unsure := o.ledger.feed().Read(o.log, c, func(series, i int) bool {
 		var m *message
@@ -152,16 +153,24 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 		} else if m = o.withNumber(o.ledger.lapses.number(i)); m == nil {
 			return true
 		}
-		before := len(list)
-		if late := m.lapse; series == finals && late != nil && !c[lapses].Passed(o.log, &late.Item) {
-			list = append(list, o.outcome(m, lapses)) // it was written after the outcome, and comes before it
+		before, lapse, key := len(list), false, none
+		if series == lapses {
+			lapse, key = m.final == nil || !c[finals].Passed(o.log, &m.final.Item), o.ledger.lapses.Key(i)
+		} else if m.lapse != nil { // it may have been written after the outcome, and comes before it
+			lapse, key = !c[lapses].Passed(o.log, &m.lapse.Item), m.lapse.Key
 		}
-		if (series == lapses || plain(m.verdict) != abandoned) && (series == finals || m.final == nil || !c[finals].Passed(o.log, &m.final.Item)) {
-			list = append(list, o.outcome(m, series))
+		if lapse = lapse && !lapsed.Has(o.nameOf(m)); lapse {
+			list = append(list, o.outcome(m, lapses))
+		}
+		if series == finals && plain(m.verdict) != abandoned {
+			list = append(list, o.outcome(m, finals))
 		}
 		if len(list) > limit && before > 0 { // the two go on the next page
 			list, *c = list[:before], listed
 			return false
+		}
+		if lapse && !o.log.Copier.HasCopy(key) {
+			lapsed.Add(o.nameOf(m))
 		}
 		listed = *c
 		return len(list) < limit
@@ -170,6 +179,11 @@ func (o *Outbox) Outcomes(c *feed.Cursor, limit int) (list []mail.Outcome, err e
 		return nil, maillog.ErrUnsure
 	}
 	return list, nil
+}
+
+// nameOf goes by the number, as a later letter can have the same id.
+func (o *Outbox) nameOf(m *message) feed.Name {
+	return feed.NameOf(o.log, string(m.number.Append(nil, none)))
 }
 
 // Waiting returns at most limit of the messages that are not settled, from after a place, and the last one's place.

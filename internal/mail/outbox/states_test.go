@@ -42,7 +42,7 @@ func TestAPageOfOutcomesKeepsItsLimit(t *testing.T) {
 	s.Wait(5 * time.Second)
 	var c feed.Cursor
 	for all := 0; all < 6; {
-		list, err := s.o.Outcomes(&c, 3)
+		list, err := s.o.Outcomes(&c, &feed.Names{}, 3)
 		if all += len(list); err != nil || len(list) == 0 || len(list) > 3 || all > 6 {
 			t.Fatalf("a page has %v, %v", list, err)
 		}

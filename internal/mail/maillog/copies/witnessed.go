@@ -3,6 +3,7 @@ package copies
 import (
 	"slices"
 
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -34,6 +35,11 @@ func (c *Copier) NoteWitness(at, upTo uint64) {
 // Unmarked reports whether a Safe record could be lost, or lie past a hole, with no friend the wiser.
 func (c *Copier) Unmarked(key mark.Mark) bool {
 	return key.Term == c.row.Head.Term && c.passed.Less(key) && c.owesMark()
+}
+
+// HasCopy reports whether a record is Safe, and no mark stands in for it or a later one.
+func (c *Copier) HasCopy(key mark.Mark) bool {
+	return c.row.Reached(batch.Safe, key) && c.row.Marked.Less(key)
 }
 
 // SafeAlone reports whether some record is Safe with no copy, while no friend can store even a term or a mark.
