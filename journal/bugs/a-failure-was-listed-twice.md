@@ -17,3 +17,4 @@ A name is a hash of the letter's number and rests on no deadline. So it hides on
 **Left.** A reader that has had over 32 such lapses can get them all again. So it can if every friend that had the copy loses its disk too.
 
 **Tests.** `TestAFailureWhoseCopyIsOnItsWayIsListedOnce` now passes, and also checks that unread failures are still listed. `TestManyFailuresWhoseCopiesAreOnTheirWayAreListedOnce` is expected to fail.
+On real processes, with the friend off at the deadline, a reader got `unconfirmed` twice before the fix and once after it.
