@@ -69,7 +69,8 @@ Dropping the timer and lending the reserve would only choose the second: after a
 On real processes, 40 of 40 texts came back from five states of 1575b623: copies in two parts, bulk on its way, bulk fetched, and outlines at a second friend while the holder was off, with and without a further lost disk (one run each).
 
 **Cost** (real processes, one run each). `carried_pouches_hold_up_a_catch_up` takes 88 s again, and `history_holds_up_a_catch_up` 117 s instead of 47.
-A longer catch-up also leaves more time to give a friend up while it is sending. That known loss showed in 1 of 4 runs of `give_up_during_a_catch_up` with `FAULT_CASE=page`.
+A longer catch-up also leaves more time to give a friend up while it is sending. That known loss showed in 1 of 4 runs of `give_up_during_a_catch_up` with `FAULT_CASE=page`. After 2cb2c446, 8 of 8 held.
+The search's seed 8113 was late at the commit of the undo alone. Of 256 dice, 5 fail before it and 4 after.
 
 **Tests.** `TestNotesHoldUpNoCatchUp` and `TestPouchesHoldUpNoCatchUp` are expected to fail. The other tests of `internal/node/history_test.go` now bring their faults during the catch-up, which showed [an older loss](a-trim-took-half-of-a-note.md).
 Those that demanded a node which is open without its notes, or full for lack of them, went with that state. `outlines_test.go` has stores with outlines.
