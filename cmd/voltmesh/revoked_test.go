@@ -125,6 +125,39 @@ func TestAnOldFolderBringsBackNothingThatWasRevoked(t *testing.T) {
 	eventually(t, "the forward that was added again", func() bool { return strings.Contains(leaked.String(), "positive") })
 }
 
+func TestAnEarlyCopyThatIsUnpackedOverTheFolderRevivesNothing(t *testing.T) {
+	t.Parallel()
+	for name, leaveSign := range map[string]func(dir string) error{
+		"before the first run": folder.MarkNeverRun,
+		"before the upgrade":   func(dir string) error { return os.Truncate(filepath.Join(dir, folder.MarkFile), 16<<10+1) },
+		"the owner's own edit": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := line(t, 2)
+			m := members[0]
+			_, old := m.replaceToken()
+			m.do("send", members[1].name, "all before this has its copy", "--wait")
+			eventually(t, "the register", func() bool {
+				text, _ := os.ReadFile(folder.Register(m.dir).Path)
+				return strings.Contains(string(text), " 1 -")
+			})
+			address, current := m.access()
+			m.kill()
+			m.edit(folder.TokenFile, current, old)
+			want := http.StatusOK
+			if leaveSign != nil {
+				want = http.StatusUnauthorized
+				check(t, leaveSign(m.dir))
+			}
+			newer := m.do("token", "add", "screen", "--can", "read")
+			m.runAsItIs()
+			eventually(t, "the newer token to work", func() bool { return codeOf(address, newer) == http.StatusOK })
+			eventually(t, fmt.Sprint("the old token to get ", want), func() bool { return codeOf(address, old) == want })
+		})
+	}
+}
+
 func TestATokenThatTheNodeWroteStaysReplacedToo(t *testing.T) {
 	t.Parallel()
 	members := line(t, 2)
@@ -162,6 +195,11 @@ func (m *member) rereadToken() {
 // runFrom starts the node on an old copy of its folder, with no data.
 func (m *member) runFrom(image string) {
 	check(m.t, errors.Join(os.RemoveAll(m.dir), os.RemoveAll(filepath.Join(image, folder.DataDir)), os.CopyFS(m.dir, os.DirFS(image))))
+	m.runAsItIs()
+}
+
+// runAsItIs does not wait for an answer, as the node may replace its token.
+func (m *member) runAsItIs() {
 	m.process = exec.Command(binary, "run", "--dir", m.dir)
 	m.process.Stderr = &m.log
 	check(m.t, m.process.Start())

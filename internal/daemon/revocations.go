@@ -74,14 +74,17 @@ func (d *daemon) readTokens() {
 
 // seePasses follows a change of the tokens or the settings. It needs the mutex.
 func (d *daemon) seePasses(ofForwards string) {
-	files := d.passes.tokens.Load()
-	present := files.Places()
+	d.passes.register.See(d.presentPasses(ofForwards), d.passes.tokens.Load().Unread)
+	d.enforce()
+}
+
+func (d *daemon) presentPasses(ofForwards string) map[access.Pass]string {
+	present := d.passes.tokens.Load().Places()
 	present[access.Pass(d.latest.ownersPass.Load())] = access.ByHand
 	for _, f := range d.latest.Load().Forwards {
 		present[f.Pass()] = ofForwards
 	}
-	d.passes.register.See(present, files.Unread)
-	d.enforce()
+	return present
 }
 
 // enforce follows a change of the register. It needs the mutex.

@@ -60,6 +60,16 @@ A tester found both, and the scripts are their tests.
 - **Two histories, if the node restarts first.** A node is restored twice from one backup, and each time gives up one of its two friends. One run renews the link to A, dated 200, and only friend F hears. The other renews it to B, dated 100, and only G hears. The friends restart, with clocks that cannot be trusted. Now the node starts with B in its folder, and F brings A.
   In one past B came last, under a clock that was behind. In the other A came last, and the owner has put the first card back. Neither run heard of the other, so every disk has the same bytes, whatever it keeps. B is the newest link in the first past, and a lost phone's in the second. The node refuses it, which one more renewal mends.
 
+## An early copy that was unpacked over the folder still revived them
+
+- **Found by** a tester (a model): `unpacked_old_copy_revives_token_and_forward`.
+- **Cause.** An archive from before the upgrade or the first run has no register, so today's stayed. The passes' return then looked like the owner's edit.
+- **Fix.** Such an archive brings `never-run`, or an earlier release's `data.mark`. Today's mark is a byte longer. A start that finds either beside a register notes the passes as an early backup's, and saves that before the store removes the signs.
+- **Rejected.** The store's suspicion, since an archive may have no `data/`, and a lost disk would void an edit. The key file's times, since rsync leaves them and `chown` changes them.
+- **Test.** `TestAnEarlyCopyThatIsUnpackedOverTheFolderRevivesNothing`.
+- **Cost.** An edit by hand between the unpacking and the start is void, as in an emptied folder.
+- **Not covered.** To put back only `api.token` or the settings is an edit. An archive of a folder in which only e73af8b has run has neither sign.
+
 ## Two histories for an edit by hand in a copy from before the upgrade
 
 1. Under 9ca07a8, the owner stops the node, writes token T and forward W, and copies the card. They are used, and leak. She takes both out, and upgrades. The card dies, and she copies the files back.

@@ -20,6 +20,9 @@ const (
 // MarkFile is the store's. Every release but the first leaves it in the folder.
 const MarkFile = "data.mark"
 
+// MarkSize is its size. The releases that kept no [Register] left it shorter.
+const MarkSize = 16<<10 + 2
+
 // signs returns the paths of the sign for the place where data/ is now, and for the other.
 func signs(dir string) (here, other string) {
 	if here, other = filepath.Join(dir, MountedFile), filepath.Join(dir, UnmountedFile); apart(dir) {

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/mail"
@@ -114,6 +117,35 @@ func hasRegister(dir string) bool {
 func registerKnowsAll(dir string) bool {
 	text, _ := Register(dir).read() // a failure must not prevent a backup
 	return hasRegister(dir) && !strings.Contains(string(text), " "+access.RestoredEarly+"\n")
+}
+
+// underEarlyCopy reports whether a copy that has no register has been unpacked over a folder that has one. Such a copy is from
+// before the first run or the upgrade, and a start takes away the signs of both, if it can write them.
+func underEarlyCopy(dir string) bool {
+	writable := func(name string) bool { return unix.Access(filepath.Join(dir, name), unix.W_OK) == nil }
+	if !registerKnowsAll(dir) || !writable(".") {
+		return false
+	}
+	if has(dir, NeverRunFile) {
+		return true
+	}
+	mark, err := os.Stat(filepath.Join(dir, MarkFile))
+	return err == nil && mark.Size() > 0 && mark.Size() < MarkSize && writable(MarkFile)
+}
+
+// NoteEarlyCopy returns the register's text for a start. The passes that such a copy has brought count as those of an early backup.
+func NoteEarlyCopy(dir string, text []byte, present map[access.Pass]string, tokens []access.Token) []byte {
+	if !underEarlyCopy(dir) {
+		return text
+	}
+	newer := NewerPasses(dir, tokens)
+	passes := slices.DeleteFunc(slices.Collect(maps.Keys(present)), func(p access.Pass) bool { return slices.Contains(newer, p) })
+	note := func(old []byte) ([]byte, error) {
+		return []byte(access.WithRestored(string(old), passes, access.RestoredEarly)), nil
+	}
+	briefly(func(ctx context.Context) error { return Register(dir).Edit(ctx, note) }) // before the signs go; the node's next save says what is wrong
+	text, _ = note(text)
+	return text
 }
 
 // notePasses tells the register of those in the files that a restore writes. It needs the lock of an edit.

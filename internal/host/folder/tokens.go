@@ -127,7 +127,7 @@ const newerSign = " # made after the upgrade"
 // digestLine needs the lock of an edit.
 func digestLine(dir, secret string) string {
 	line := fmt.Sprintf(`sha256 = "%x"`, access.DigestOf(secret))
-	if awaitsUpgrade(dir) {
+	if awaitsUpgrade(dir) || underEarlyCopy(dir) {
 		line += newerSign
 	}
 	return line + "\n"

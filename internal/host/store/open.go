@@ -235,7 +235,7 @@ func (v *survey) tellFolder(h *heads, image []byte, sync bool) error {
 		if v.ownerFile == "" {
 			end = unprovenEnd
 		}
-		mark.WriteAt(append(image, end), 0)
+		mark.WriteAt(append(image, end, 0), 0) // of folder.MarkSize
 		if sync {
 			mark.Sync()
 		}
