@@ -85,7 +85,18 @@ func (s *sender) noteHolder(now time.Duration, e *errand, o *offer, p *pouch, up
 	}
 }
 
-// void takes back every pouch for a name, as they have a letter that is cancelled, or the name takes nothing from them.
+func (s *sender) Outdated(now time.Duration, m *outbox.Letter) {
+	if !s.opened {
+		s.outdated = append(s.outdated, m)
+	} else if s.Stage(m) == outbox.Carried && !s.log.Failing() {
+		e := s.errands[m.To()]
+		e.heardAt = now - silence
+		s.void(now, e)
+		s.due.Hasten(e, now)
+	}
+}
+
+// void takes back every pouch for a name, as they have a letter that is outdated, or the name takes nothing from them.
 // The other letters are safe here, and go in the next.
 func (s *sender) void(now time.Duration, e *errand) {
 	s.discard(now, e, s.giver.drop)

@@ -158,6 +158,12 @@ func (s *sender) open(now time.Duration) {
 		}
 		s.withdrawVoid(now, e)
 	}
+	for _, m := range s.outdated { // one that is pending has only been given its deadline again
+		if e := s.errands[m.To()]; !m.Pending() && s.Stage(m) == outbox.Carried && !e.voided {
+			s.void(now, e)
+		}
+	}
+	s.opened, s.outdated = true, nil
 }
 
 // Live implements [maillog.User].

@@ -94,7 +94,6 @@ func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error
 	if b.wake(); b.desk == nil {
 		done(mail.Outcome{}, b.log.Closed(now))
 	} else {
-		b.couriers.Cancelled(now, id)
 		b.desk.Cancel(now, id, done)
 	}
 }

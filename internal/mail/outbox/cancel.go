@@ -53,6 +53,7 @@ func (o *Outbox) Cancel(now time.Duration, id string, done func(mail.Outcome, er
 }
 
 func (o *Outbox) cancel(now time.Duration, m *message) {
+	o.carrier.Outdated(now, m)
 	o.leaveToCancel(now, m)
 	o.withdraw(now, m, o.log.AppendEnd(now, encodeNote(kindCancel, m.number), m.home).Mark)
 }
