@@ -67,6 +67,28 @@ func TestCancellingAnAlertSaysWhetherThatCameInTime(t *testing.T) {
 	}
 }
 
+func TestCancellingARollCallAnswersForItsRepeats(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	office, home := members[0], members[1]
+	ask := func(list, replyTo string) string {
+		a, err := office.api.StartAlert(t.Context(), list, []byte("safe?"), client.SendOptions{Ask: []string{"Yes", "No"}, ReplyTo: replyTo})
+		check(t, err)
+		return a.ID
+	}
+	first := ask(office.name, "")
+	ask(home.name, first)
+	home.awaitUnread(1)
+	office.refuses("2 have it", "cancel", first, "--wait")
+	again := ask("dark", first)
+	if out := office.do("cancel", first); !strings.Contains(out, "ask it again") {
+		t.Errorf("it printed %q", out)
+	}
+	if a, err := office.api.Alert(t.Context(), again); !a.Cancelled {
+		t.Error("the repeat goes on", err)
+	}
+}
+
 // The file is as that release wrote it for b, 210 homes and c, but for its times.
 func TestAnAlertOfTheLastReleaseGoesOn(t *testing.T) {
 	long.Test(t)

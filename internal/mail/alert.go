@@ -60,6 +60,7 @@ type AlertState struct {
 	Lost       int    // names that went with a disk, which count as failed
 	RollCall   string // for a question, the id of [Questions.First]
 	Recipients Recipients
+	Repeats    []AlertState // in the answer to a cancel: the alerts that ask it again
 }
 
 // Recipients yields an alert's names as they stood at one moment, in the order of its list. Any goroutine may call it.

@@ -329,15 +329,18 @@ func (s *Sender) forgetAlert(now time.Duration, a *alert) {
 	s.list, s.live = slices.DeleteFunc(s.list, func(other *alert) bool { return other == a }), s.live-a.cost
 }
 
-// Cancel ends an alert for all its names, and answers with the counts that it had. It calls done once, perhaps at once.
+// Cancel ends an alert and those that ask it again, and answers with the counts that they had. It calls done once, perhaps at once.
 func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState, error)) {
 	a := s.find(id)
 	if i := s.draftOf(id); i >= 0 && a == nil {
 		s.drafts[i].cancels = append(s.drafts[i].cancels, done)
 		return
 	}
-	s.finishDraftsWhere(now, func(d *draft) bool { return d.request.ID == id || a != nil && d.request.Key == a.Key })
-	a = s.find(id)
+	s.finishDraftsWhere(now, func(d *draft) bool {
+		return d.request.ID == id || d.request.ReplyTo == id || a != nil && d.request.Key == a.Key
+	})
+	a, repeats := s.find(id), s.repeatsOf(id)
+	uncancelled := func(a *alert) bool { return a.cancelled.None() }
 	switch {
 	case a == nil && s.missingAlert() == mail.ErrAlertMayBeLost:
 		s.door.Disown(now, id, mail.ErrAlertMayBeLost, func(err error) { done(mail.AlertState{}, err) })
@@ -345,17 +348,33 @@ func (s *Sender) Cancel(now time.Duration, id string, done func(mail.AlertState,
 	case a == nil:
 		done(mail.AlertState{}, s.missingAlert())
 		return
-	case a.cancelled.None() && s.log.Failing():
+	case (uncancelled(a) || slices.ContainsFunc(repeats, uncancelled)) && s.log.Failing():
 		done(mail.AlertState{}, mail.ErrDiskFull)
 		return
 	}
+	was := s.beforeCancel(now, a)
+	for _, repeat := range repeats {
+		if was.Repeats = append(was.Repeats, s.beforeCancel(now, repeat)); uncancelled(repeat) {
+			s.cancelAlert(now, repeat)
+		}
+	}
+	// A second cancel is written too, so that all which it has counted is Confirmed when it is answered.
+	last := s.cancelAlert(now, a)
+	s.door.AwaitCancel(last, func(err error) { done(was, err) })
+}
+
+// repeatsOf returns the alerts that ask one again.
+func (s *Sender) repeatsOf(id string) []*alert {
+	questions := s.Questions()
+	return slices.DeleteFunc(slices.Clone(s.list), func(a *alert) bool { return a.ID == id || questions.First(&a.Alert).ID != id })
+}
+
+func (s *Sender) beforeCancel(now time.Duration, a *alert) mail.AlertState {
 	was := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: true, Counts: a.lost()}
 	for r := range a.recipients {
 		was.Counts[s.written(r)]++
 	}
-	// A repeat is written too, so that all which it has counted is Confirmed when it is answered.
-	last := s.cancelAlert(now, a)
-	s.door.AwaitCancel(last, func(err error) { done(was, err) })
+	return was
 }
 
 // cancelAlert returns the mark of its last record.

@@ -66,6 +66,7 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 	}
 	// Nobody may have had time to read the newest.
 	watched := func(a *alert) bool { return now < a.followedUntil && (a.wasRead || a == s.list[len(s.list)-1]) }
+	isOld := func(a *alert) bool { return slices.Index(s.list, a) <= len(s.list)-newestAlerts }
 	earlierCall := func(a *alert) bool {
 		return len(a.Ask) > 0 && !slices.Contains(latest, a) && !slices.Contains(spare, a)
 	}
@@ -73,7 +74,7 @@ func (s *Sender) spareAlerts(now time.Duration, request *mail.Alert) (spare []*a
 		if slices.Equal(u, latest) && slices.ContainsFunc(s.list, earlierCall) { // that would pass for it
 			break
 		}
-		old := slices.Index(s.list, u[len(u)-1]) <= len(s.list)-newestAlerts
+		old := isOld(u[len(u)-1]) || count > maxAlerts && isOld(u[0])
 		large := cost > s.log.DiskSize()/finishedShare || memory > s.memory
 		if old && (!slices.ContainsFunc(u, wanted) || count > maxAlerts) || names > maxAlertNames || large && !slices.ContainsFunc(u, watched) {
 			for _, a := range u {

@@ -74,3 +74,9 @@ func (s *Sender) cancelledWhileLost(a *alert) bool {
 	at := s.door.Disowned(a.ID)
 	return !at.None() && s.log.Key(a.number).Less(s.log.Key(at))
 }
+
+// missedByCancel reports whether an alert asks again one that has been cancelled since it began.
+func (s *Sender) missedByCancel(a *alert) bool {
+	at := s.find(s.Questions().First(&a.Alert).ID).cancelled
+	return !at.None() && s.log.Key(a.number).Less(s.log.Key(at))
+}

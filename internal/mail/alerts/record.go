@@ -279,7 +279,7 @@ func (s *Sender) Open(now time.Duration) {
 	for _, a := range s.list {
 		a.followedUntil, a.wasRead = now+followedFor, true // whoever followed it is about to ask again
 		switch {
-		case a.cancelled.None() && (s.cancelledWhileLost(a) || s.cancelledAsRepeat(a)):
+		case a.cancelled.None() && (s.cancelledWhileLost(a) || s.cancelledAsRepeat(a) || s.missedByCancel(a)):
 			s.cancelAlert(now, a)
 		case a.ended.None():
 			s.prolong(now, a, a.Urgent)

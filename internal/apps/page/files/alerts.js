@@ -170,7 +170,7 @@ async function prepareAgain(id) {
 function stop(alert) {
   if (!confirm("Stop this alert? Those who have it keep it.")) return;
   failedStops.delete(alert.id);
-  return Promise.all(stillGoing(alert).map(({ id }) => callToStop(`alerts/${id}/cancel`))).catch((error) => {
+  return callToStop(`alerts/${alert.id}/cancel`).catch((error) => {
     failedStops.set(alert.id, explain(error));
     showAlerts(shown);
   });
