@@ -363,6 +363,32 @@ func TestARemovalWhileTheNodeIsStoppedEndsAnInvitation(t *testing.T) {
 	a.awaitLink(b)
 }
 
+func TestInvitationsOutlastAnOldFolder(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	members, image := line(t, 3), t.TempDir()
+	m, other := members[0], members[2]
+	m.do("friend", "invite", "mistyped")
+	m.kill()
+	check(t, os.CopyFS(image, os.DirFS(m.dir)))
+	m.start()
+	m.do("friend", "withdraw", "mistyped")
+	other.do("friend", "invite", m.name)
+	m.awaitInvitation(other.name, client.InvitationReceived)
+	m.do("friend", "invite", "later") // its letter follows the notes
+	eventually(t, "that letter", func() bool {
+		text, _ := folder.ReadInvitations(m.dir)
+		return regexp.MustCompile(`"later"[^}]*"Said":"invite"`).Match(text)
+	})
+	check(t, m.api.Reload(t.Context())) // logs what is revoked
+	m.do("send", members[1].name, "all before this has its copy", "--wait")
+	m.kill()
+	m.runFrom(image)
+	members[1].do("send", m.name, "it has caught up", "--wait")
+	m.awaitInvitation("mistyped", client.InvitationWithdrawn)
+	m.awaitInvitation(other.name, client.InvitationReceived)
+}
+
 func TestANodeOf891f273SeesNothingOfAnInvitation(t *testing.T) {
 	long.Test(t)
 	t.Parallel()

@@ -14,7 +14,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A Pass stands for something in a node's folder that lets mail out: a token, or a forward.
+// A Pass stands for something in a node's folder that lets mail out: a token, a forward, or an invitation.
 type Pass uint64
 
 // Pass returns that of a token, or of any text with this digest.
@@ -181,6 +181,11 @@ func (r *Register) turnsAt(place string, pass Pass, e entry) uint32 {
 	}
 	r.entries[counter] = entry{e.turns, unseen}
 	return e.turns
+}
+
+// Revoke is for a pass that See is never shown.
+func (r *Register) Revoke(pass Pass) {
+	r.change(func() { r.entries[pass] = entry{r.entries[pass].turns | 1, nowhere} })
 }
 
 // Revoked reports whether a pass is void, though the folder may have it.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/invite"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
@@ -112,6 +113,29 @@ func (d lodge) Befriend(card identity.Card) error {
 func (d lodge) Keys(name identity.Name) (latest identity.Generation, revoked bool) {
 	d.locked(func() { latest, revoked = d.notices.set.Generation(name), d.notices.set.Revoked(name) })
 	return latest, revoked
+}
+
+func passOfWord(word string) access.Pass { return access.DigestOf("invitation " + word).Pass() }
+
+func (d lodge) TakenBack(word string) bool { return d.passes.register.Revoked(passOfWord(word)) }
+
+func (d lodge) TakeBack(word string) {
+	if !d.TakenBack(word) {
+		d.passes.register.Revoke(passOfWord(word))
+		d.locked(d.enforce)
+	}
+}
+
+func (d lodge) Notes() (notes []mail.Note, err error) {
+	err = d.read(func(now time.Duration) (err error) {
+		notes, err = d.node.PinnedNotes(now, d.node.PinnedKeys(mail.InvitationNotes)...)
+		return err
+	})
+	return notes, err
+}
+
+func (d lodge) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
+	return d.own().ChangeNotes(drop, add)
 }
 
 // The methods below are [api.Invitations].

@@ -43,6 +43,8 @@ const (
 	TallyNotes  = NoteKey(0x726f6c6c) << 32
 	// RevokedNotes name the tokens and forwards that the owner has taken back.
 	RevokedNotes = NoteKey(0x766f6964) << 32
+	// InvitationNotes have those that wait for the owner.
+	InvitationNotes = NoteKey(0x61736b73) << 32
 )
 
 // Class is the key with its lower half zero.
@@ -51,7 +53,7 @@ func (k NoteKey) Class() NoteKey { return k >> 32 << 32 }
 // Pinned reports whether freeing mail depends on the note. So it is written even on a full disk, never gives way, and
 // keeps its last writing on each branch of a fork. Its owner must keep such notes few, and under 3 KiB.
 func (k NoteKey) Pinned() bool {
-	return k.Class() == ReaderNotes || k.Class() == PeopleNotes || k.Class() == TallyNotes || k.Class() == RevokedNotes
+	return k.Class() == ReaderNotes || k.Class() == PeopleNotes || k.Class() == TallyNotes || k.Class() == RevokedNotes || k.Class() == InvitationNotes
 }
 
 // Of returns the key in that class for a text.

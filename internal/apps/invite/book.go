@@ -64,7 +64,7 @@ func (b *book) tidy() {
 		if t.Stage == "" {
 			continue
 		}
-		f := facts{removals: b.removals[t.Name], keys: b.keys(t.Name)}
+		f := facts{removals: b.removals[t.Name], keys: b.keys(t.Name), takenBack: t.willing() && b.node.TakenBack(t.Mine)}
 		f.linked, f.listed = present[t.Name]
 		if t.Sent != "" && (t.Stage == friends || t.Stage == crowded || t.stands()) {
 			outcome, _ := b.node.Sent(t.Sent) // a node that is closed cannot tell

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -271,4 +272,82 @@ func TestALetterThatMailGaveUpIsSentAgain(t *testing.T) {
 			b.expect(t, client.InvitationFriends, 1)
 		}
 	}
+}
+
+// putBack restarts a home with an old copy of its book, or none.
+func (h *home) putBack(file []byte) {
+	h.file = file
+	h.restart()
+	h.Tend()
+}
+
+func TestAnOldBookRevivesNoWordThatWasTakenBack(t *testing.T) {
+	for _, takeBack := range []func(a, b *home){
+		func(a, _ *home) { a.End("b") },
+		func(a, b *home) {
+			b.Accept("a", somewhere)
+			settle(a, b)
+			a.RemoveFriend("b")
+			b.RemoveFriend("a")
+		},
+	} {
+		a, b := asked(Life)
+		old := a.file
+		takeBack(a, b)
+		settle(a, b)
+		clear(a.removed)
+		a.putBack(old)
+		a.expect(t, client.InvitationWithdrawn, 0)
+		b.Invite("a", somewhere, Life)
+		settle(a, b)
+		a.expect(t, client.InvitationReceived, 0)
+	}
+}
+
+func TestAReceivedInvitationOutlastsItsBook(t *testing.T) {
+	a, b := asked(time.Hour)
+	run(20*time.Minute, a, b)
+	b.putBack(nil)
+	if all, _ := b.All(); len(all) != 1 || all[0].LeftS != 40*60 {
+		t.Errorf("it has %v", all)
+	}
+	b.Accept("a", somewhere)
+	settle(a, b)
+	a.expect(t, client.InvitationFriends, 1)
+
+	for name, end := range map[string]func(a, b *home){
+		"withdrawn":     func(a, b *home) { a.End("b"); settle(a, b) },
+		"declined":      func(a, b *home) { b.End("a"); settle(a, b) },
+		"expired":       func(_, b *home) { b.now = b.now.Add(time.Hour) },
+		"of a lost key": func(_, b *home) { b.revoked = true },
+	} {
+		a, b := asked(time.Hour)
+		end(a, b)
+		if b.putBack(nil); b.state() != "" || len(b.notes) > 0 {
+			t.Errorf("one that is %s comes back, with %d notes: %s", name, len(b.notes), b.file)
+		}
+	}
+}
+
+func TestAnOldBookShowsNoInvitationThatWasDeclined(t *testing.T) {
+	knownissue.Expect(t, "An old copy of the folder can show an invitation that was answered")
+	a, b := asked(Life)
+	old := a.file
+	b.End("a")
+	settle(a, b)
+	a.putBack(old)
+	settle(a, b)
+	a.expect(t, client.InvitationDeclined, 0)
+}
+
+func FuzzNote(f *testing.F) {
+	_, b := asked(Life)
+	f.Add(b.notes[0].Data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		h := newHome("b")
+		h.notes = []mail.Note{{Key: mail.InvitationNotes, Data: data}}
+		if h.Tend(); len(h.added)+len(h.waiting) > 0 {
+			t.Errorf("it acts with no word of its owner: %s", h.file)
+		}
+	})
 }

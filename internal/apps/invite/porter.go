@@ -1,6 +1,7 @@
 package invite
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,6 +41,12 @@ type Node interface {
 	Removals() (map[identity.Name]int, error)
 	// Keys returns what the authority's notices say of a name.
 	Keys(identity.Name) (latest identity.Generation, revoked bool)
+	// TakeBack has TakenBack true for a word of the owner's, also once the node has caught up after a lost disk.
+	TakeBack(word string)
+	TakenBack(word string) bool
+	// Notes returns those of [mail.InvitationNotes], in the order of their keys.
+	Notes() ([]mail.Note, error)
+	ChangeNotes(drop []mail.NoteKey, add []mail.Note) error
 }
 
 // A Porter keeps one node's invitations. It saves each step before it acts on it, so a crash only makes it repeat one.
@@ -60,6 +67,11 @@ func (p *Porter) read() (book, error) {
 	if p.saved == nil {
 		if err := p.load(); err != nil {
 			return book{}, err
+		}
+	}
+	for _, t := range p.saved.Talks {
+		if t.Mine != "" && (t.Stage == withdrawn || t.Stage == friends && !t.Listed) {
+			p.Node.TakeBack(t.Mine)
 		}
 	}
 	removals, err := p.Node.Removals()
@@ -136,11 +148,23 @@ func (p *Porter) Idle() bool {
 // after an owner's call, and every few seconds unless the porter is idle. It reports whether it read any, since there may be more.
 func (p *Porter) Tend() (busy bool, _ error) {
 	letters, cursor, closed := p.Node.Letters()
-	if closed != nil {
+	notes, unread := p.Node.Notes()
+	if closed = cmp.Or(closed, unread); closed != nil {
 		_, err := p.edit(func(*book, time.Time) error { return nil }) // the friends may change meanwhile
 		return false, errors.Join(closed, err)
 	}
-	_, err := p.edit(func(b *book, _ time.Time) error { b.hear(letters); return nil })
+	var drop []mail.NoteKey
+	var add []mail.Note
+	var unnoted error
+	_, err := p.edit(func(b *book, _ time.Time) error {
+		b.recover(notes)
+		b.hear(letters)
+		drop, add = b.changeOf(notes)
+		return nil
+	})
+	if err == nil && len(drop)+len(add) > 0 {
+		unnoted = p.Node.ChangeNotes(drop, add)
+	}
 	if err == nil && len(letters) > 0 {
 		err = p.Node.Free(cursor)
 	}
@@ -149,7 +173,7 @@ func (p *Porter) Tend() (busy bool, _ error) {
 	}
 	var failures error
 	talks, err := p.edit(func(b *book, now time.Time) error { failures = p.addFriends(b, now); return nil })
-	return len(letters) > 0, errors.Join(failures, err, p.sendOwed(talks))
+	return len(letters) > 0, errors.Join(unnoted, failures, err, p.sendOwed(talks))
 }
 
 // addFriends runs under the mutex, so that no owner is told of a withdrawal that came too late.

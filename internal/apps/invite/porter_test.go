@@ -44,6 +44,8 @@ type home struct {
 	sent    map[string]mail.Outcome
 	added   []identity.Card
 	removed map[identity.Name]int
+	unsaid  []string
+	notes   []mail.Note
 }
 
 func newHome(name identity.Name) *home {
@@ -79,6 +81,22 @@ func (h *home) RemoveFriend(name identity.Name) error {
 }
 
 func (h *home) Removals() (map[identity.Name]int, error) { return maps.Clone(h.removed), nil }
+
+func (h *home) TakenBack(word string) bool { return slices.Contains(h.unsaid, word) }
+
+func (h *home) TakeBack(word string) {
+	if !h.TakenBack(word) {
+		h.unsaid = append(h.unsaid, word)
+	}
+}
+
+func (h *home) Notes() ([]mail.Note, error) { return slices.Clone(h.notes), nil }
+
+func (h *home) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
+	return h.do(func() {
+		h.notes = append(slices.DeleteFunc(h.notes, func(n mail.Note) bool { return slices.Contains(drop, n.Key) }), add...)
+	})
+}
 
 func (h *home) Letters() ([]mail.Message, string, error) {
 	return h.tray, strconv.Itoa(len(h.tray)), nil

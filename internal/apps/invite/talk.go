@@ -169,13 +169,14 @@ type facts struct {
 	keys           identity.Generation
 	sent           mail.State // of the latest letter, if that is known
 	inDoubt        bool       // mail has given it up, and cannot tell whether it arrived
+	takenBack      bool       // the owner's word was, after this copy of the book was made
 }
 
 // follow ends a talk that the facts have overtaken. To remove a friend is to take back every yes to it.
 func (t *talk) follow(now time.Time, f facts) {
 	removed := t.Listed && !f.listed || t.Removals != f.removals
 	switch {
-	case t.willing() && removed:
+	case t.willing() && removed, f.takenBack:
 		t.no(now)
 	case t.Stage == friends && removed && (t.Owed != "" || t.Sent != ""): // the welcome may still be on its way
 		t.owe(sayNo)
