@@ -94,6 +94,24 @@ func TestASecondErasureTakesWhatTheFirstHasLookedAt(t *testing.T) {
 }
 
 func TestARemovedPersonsLetterLeavesTheLogAfterItHasWaitedForRoom(t *testing.T) {
+	r, text, bo := waitingForRoom(t)
+	_, cursor, _ := r.pal.box.Tray(bo).Inbox(r.now, "", 1000)
+	entries, _ := r.pal.box.Tray(bo).Passed(r.now, []string{cursor})
+	r.pal.box.Free(r.now, entries, func(error) {})
+	if r.run(5 * time.Minute); !r.pal.diskHas(text) || r.own.diskHas(text) {
+		t.Errorf("it has arrived: %v; its sender's log has it: %v", r.pal.diskHas(text), r.own.diskHas(text))
+	}
+}
+
+func TestARemovedPersonsLetterLeavesTheLogIfItNeverGetsRoom(t *testing.T) {
+	r, text, _ := waitingForRoom(t)
+	if r.run(time.Hour); r.pal.diskHas(text) || r.own.diskHas(text) {
+		t.Errorf("it has arrived: %v; its sender's log has it: %v", r.pal.diskHas(text), r.own.diskHas(text))
+	}
+}
+
+// waitingForRoom returns a rig in which a removed person's text waits for a full tray, for an hour at most.
+func waitingForRoom(t *testing.T) (*rig, []byte, mail.Tray) {
 	r, text := newRig(t), []byte("do not tell him where I am")
 	ana, bo := mail.Person{Name: "ana", Tray: 1 << 20}, mail.Person{Name: "bo", Tray: 1 << 21}
 	r.own.box.People().Add(r.now, ana, func(error) {})
@@ -113,10 +131,5 @@ func TestARemovedPersonsLetterLeavesTheLogAfterItHasWaitedForRoom(t *testing.T) 
 	if r.run(time.Minute); r.pal.diskHas(text) {
 		t.Fatal("it has not waited")
 	}
-	_, cursor, _ := r.pal.box.Tray(bo.Tray).Inbox(r.now, "", 1000)
-	entries, _ := r.pal.box.Tray(bo.Tray).Passed(r.now, []string{cursor})
-	r.pal.box.Free(r.now, entries, func(error) {})
-	if r.run(5 * time.Minute); !r.pal.diskHas(text) || r.own.diskHas(text) {
-		t.Errorf("it has arrived: %v; its sender's log has it: %v", r.pal.diskHas(text), r.own.diskHas(text))
-	}
+	return r, text, bo.Tray
 }

@@ -38,8 +38,11 @@ func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
 }
 
 // repeatPurge follows a body that was written again under a new number, so that an erasure since the old one still covers it.
+// A letter that gets its number only to lapse leaves its body in the old record.
 func (o *Outbox) repeatPurge(now time.Duration, old mark.Mark, body []byte) {
-	if len(body) > 0 && o.log.PurgedAfter(o.log.Key(old)) {
+	if len(body) == 0 {
+		o.log.Ended(o.log.Key(old))
+	} else if o.log.PurgedAfter(o.log.Key(old)) {
 		o.log.Join()
 		o.log.Purge(now)
 	}
