@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
 
@@ -123,5 +124,14 @@ func TestLimitUnmeasuredTimeTwoPastsOfALetterForANameLookAlike(t *testing.T) {
 		if covers, sure := views[0].tenure.Covers(views[0].age, views[0].postmark); views[0] != views[1] || !covers || sure != c.taken {
 			t.Errorf("%s: %+v get %t, %t", name, views, covers, sure)
 		}
+	}
+}
+
+func TestAnOldSendersLetterOutlastsATimedRestart(t *testing.T) {
+	knownissue.Expect(t, "A letter from 9ca07a8 can expire just after a name has passed on")
+	const off = 15 * time.Second
+	hers := past{ran: 4 * time.Second, off: off, counted: off, timed: true}.tenure()
+	if covers, sure := hers.Covers(off, letter.Postmark{}); !covers || !sure {
+		t.Error("a letter that was written as her node stopped is refused")
 	}
 }
