@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -138,4 +139,27 @@ func oneOfTwoReturns(t *testing.T, prepare func(*towns)) {
 	w.Start("c2")
 	w.reads(10*time.Minute, "m1")
 	w.covered("clinic")
+}
+
+func TestAFriendThatWasGivenUpBringsBackMailThoughItsTermIsHigher(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.restart("clinic", func(name identity.Name) { w.RestoreBackup(name) })
+	w.opens("clinic")
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.covered("clinic")
+	w.each(w.Kill, "clinic", "c1", "c2")
+	w.Wipe("clinic")
+	w.StepClock("clinic", -time.Hour)
+	w.Start("clinic")
+	w.Run(time.Minute)
+	w.GiveUp("clinic", "c2")
+	w.clinicDoesWithoutItsFriend()
+	w.Start("c1")
+	w.Run(2 * time.Minute)
+	w.waitsFor("clinic", "c2")
+	w.Wipe("c2")
+	w.Start("c2")
+	w.reads(resumption, "m1", "m2")
 }

@@ -574,6 +574,9 @@ func (m *model) catchUp(i int) {
 				nf := &m.begin().ends[i].friends[f]
 				*nf = friend{lost: true, givenUp: nf.givenUp, unasked: nf.unasked}
 				m.finish("is back after it was given up, and erases what it holds", i, f, nothing, true)
+				m.begin()
+				m.boot(i, true)
+				m.finish("is back after it was given up, and the node catches up in spite of its term", i, f, nothing, true)
 			} else if !fr.removed && e.ahead(fr) {
 				m.begin()
 				m.boot(i, true)

@@ -67,7 +67,11 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	contradicts := g.phase != behind && (m.Term > g.row.Head.Term || g.lacks(m.Highest))
 	switch {
 	case contradicts && max(m.Term, m.Highest.Term) > g.row.Head.Term && g.state.Term.Overrules(f.name, &held):
-		f.stream.Write((&keeper.Message{Verb: keeper.Erase}).Encode()) // that ends the session
+		if held.ID > g.row.Head.Term && !f.knownIn(m.Life) { // its term is void, but its mail is not
+			g.believe(now, f, m.Life, false)
+		} else {
+			f.stream.Write((&keeper.Message{Verb: keeper.Erase}).Encode()) // that ends the session
+		}
 		return
 	case contradicts && (held.ID > g.row.Head.Term || g.lacks(signed)):
 		g.believe(now, f, m.Life, true)
