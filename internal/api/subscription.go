@@ -89,6 +89,9 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 		r = r.WithContext(context.WithValue(r.Context(), deskKey{}, desk))
 	}
 	look, err := s.inboxOf(r)
+	if !r.Form.Has("reader") { // a phone is not the reader with no name, and gets what is kept for others too
+		look = func(limit int) ([]mail.Message, string, error) { return deskOf(r).Inbox(r.Form.Get("after"), limit) }
+	}
 	if err == nil {
 		_, _, err = look(1)
 	}

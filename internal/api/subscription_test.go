@@ -1,11 +1,14 @@
 package api
 
 import (
+	"context"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
@@ -89,6 +92,26 @@ func TestAStreamThatLostItsBookmarkSkipsNoBulletinThatCameLate(t *testing.T) {
 	sub.flow(t.Context(), func(n forward.Notification) error { got = append(got, n.ID); return nil })
 	if len(got) != 2 || got[0] != both[0].ID {
 		t.Errorf("after %s, a phone gets %v", both[1].ID, got)
+	}
+}
+
+// keptForAnother has one letter, which the reader with no name has acknowledged.
+type keptForAnother struct{ *fake }
+
+func (keptForAnother) InboxOf(identity.Name, string, int) ([]mail.Message, string, error) {
+	return nil, "past", nil
+}
+
+func (keptForAnother) Inbox(string, int) ([]mail.Message, string, error) {
+	return []mail.Message{{ID: "id", From: "a", Body: []byte("need insulin")}}, "past", nil
+}
+
+func TestAPhoneGetsMailThatIsKeptForAnotherReader(t *testing.T) {
+	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), deskKey{}, keptForAnother{newFake()}), "GET", "/mail/json", nil)
+	r.ParseForm()
+	inbox, err := new(server).mailTopic(r)
+	if err != nil || inbox.advance() != nil || len(inbox.unsent) != 1 {
+		t.Errorf("got %+v, %v", inbox, err)
 	}
 }
 

@@ -194,7 +194,7 @@ func TestOnlyABulletinThatIsRefusedIsPassed(t *testing.T) {
 
 func TestABulletinOnWhichAServerKeepsFailingIsPassed(t *testing.T) {
 	const hangsUp = 0
-	for status, passes := range map[int]bool{500: true, 502: true, hangsUp: true, 429: false, 503: false} {
+	for status, passes := range map[int]bool{500: true, 502: true, 504: true, hangsUp: true, 429: false, 503: false} {
 		ids, got := make(chan string, 2*mostFailures), ""
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			id := r.Header.Get("Idempotency-Key")
@@ -216,6 +216,30 @@ func TestABulletinOnWhichAServerKeepsFailingIsPassed(t *testing.T) {
 		if rest, inOrder := strings.CutPrefix(got, strings.Repeat("first ", mostFailures)); !inOrder || passes != (rest == "second ") {
 			t.Errorf("with %d, the server gets %q", status, got)
 		}
+	}
+}
+
+func TestARestartRepeatsNoBulletinThatHasPassedARefusedOne(t *testing.T) {
+	var taken atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Idempotency-Key") == "first" {
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		} else {
+			taken.Add(1)
+		}
+	}))
+	defer server.Close()
+	to, _ := url.Parse(server.URL)
+	path := t.TempDir() + "/forwarded"
+	for range 2 {
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: warnedTwice{}}
+		f.file.Path = path
+		f.readCursor()
+		f.nextBulletin(t.Context())
+		f.nextBulletin(t.Context())
+	}
+	if taken.Load() != 1 {
+		t.Errorf("the server has taken it %d times", taken.Load())
 	}
 }
 

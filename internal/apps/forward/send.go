@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/textproto"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
@@ -46,13 +47,16 @@ func refused(err error) bool {
 		status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
 }
 
+var errSilent = errors.New("the server has not answered")
+
 // stumbled reports whether a server is up, and has failed in a way that the item may have caused.
 func stumbled(err error) bool {
 	if reply, is := errors.AsType[*textproto.Error](err); is {
 		return reply.Code == 451
 	}
 	status, _ := errors.AsType[httpStatus](err)
-	return status == http.StatusInternalServerError || status == http.StatusBadGateway || errors.Is(err, io.EOF)
+	return status/100 == 5 && status != http.StatusServiceUnavailable ||
+		errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, errSilent)
 }
 
 func (f *destination) patiently(ctx context.Context, item Item, try func(context.Context, Item) error) error {
@@ -62,7 +66,7 @@ func (f *destination) patiently(ctx context.Context, item Item, try func(context
 	err := try(ctx, item)
 	if err != nil && ctx.Err() == context.DeadlineExceeded {
 		f.timeouts.Add(1)
-		return fmt.Errorf("the server has not answered in %s", patience.Round(time.Second))
+		return fmt.Errorf("%w in %s", errSilent, patience.Round(time.Second))
 	}
 	f.timeouts.Store(0)
 	return err

@@ -70,15 +70,15 @@ func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 		s       *scenario.Scenario
 		senders int
 		ceiling float64
-		seeds   uint64
+		seeds   []uint64
 	}{
-		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000, 1},
-		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600, 3},
-		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400, 3},
+		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000, []uint64{1}},
+		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600, []uint64{1, 2, 3}},
+		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400, []uint64{1, 2, 3, 10}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := uint64(1); seed <= c.seeds; seed++ {
+			for _, seed := range c.seeds {
 				h, err := sim.Run(c.s, sim.Options{Seed: seed, Workers: 1})
 				if err != nil {
 					t.Fatal(err)

@@ -14,7 +14,7 @@ import (
 )
 
 // Other tests play these seeds too, and hold them to everything but `slow copies`.
-var slowNetworkSeeds = []uint64{691, 234952, 2037451}
+var slowNetworkSeeds = []uint64{234952, 2037451}
 
 func fails(r Result) bool { return len(r.Problems) > 0 }
 
@@ -26,10 +26,18 @@ func onlySlow(r Result, seeds []uint64) bool {
 func TestLargeLettersAreOnTimeInSomeSlowNetworks(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, seed := range []uint64{430, 227289} {
+	for _, seed := range []uint64{430, 691, 227289} {
 		if r := networkTrial(seed).Run(); fails(r) {
 			t.Error(r)
 		}
+	}
+}
+
+func TestMailIsOnTimeOverOneLinkWithALongRoundTrip(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	if r := NewTrial(5200836, AtAll).Run(); fails(r) {
+		t.Error(r)
 	}
 }
 
@@ -83,7 +91,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		{"Mail waits if all of a node's friends stop writing just as it takes a letter", 77001145, AtCouriers},
 		{"Mail waits if all of a node's friends stop writing just as it takes a letter", 616000289, AtDisks},
 		{"Unread mail is not called delivered while no friend has room for it", 616000181, AtDisks},
-		{"Mail is late over a link whose round trip takes seconds", 5200836, AtAll},
 		{"Mail at a friend that was given up waits for the other friends", 995000585, AtAll},
 		{"Large letters on slow links can be over 30 s late", 1391378, AtAll},
 		{"Large letters on slow links can be over 30 s late", 5200268, AtAll},

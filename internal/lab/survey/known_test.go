@@ -24,7 +24,8 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		"a thousand large letters fail at once":  {late, 62, 100, false},
 		"pieces of failed letters still cross":   {late, 43071, 100, false},
 		"stranded mail passes full bridges":      {late, 43000, 100, false},
-		"one timeout makes a name seem off":      {refused, 1390105, 60, false},
+		"a crowd on a ring is minutes late":      {late, 1490027, 60, false},
+		"a crowd is refused after crashes":       {refused, 1490207, 60, false},
 		"a fast stream is refused":               {refused, 9045, 60, false},
 		"a crowd in one town is refused":         {refused, 9085, 60, false},
 		"light mail is refused on a chain":       {refused, 9114, 60, false},
@@ -71,6 +72,7 @@ func TestSeedsThatAreKnownToFailOnSharedMedia(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for name, p := range map[string]Plan{
+		"one timeout makes a name seem off":    NewPlan(1390105, 60),
 		"twin bridges are not quite full":      NewPlan(88013, 60),
 		"a field ends before a twin bridge":    NewPlan(750184, 60),
 		"receipts wait behind look-ups":        NewPlan(750073, 60),
