@@ -28,9 +28,9 @@ const ByHand = "by-hand"
 // These are the places of those that a restore has written, which gives none again. An early backup is older than the register.
 const Restored, RestoredEarly = "restored", "restored-early"
 
-// OfPerson begins the place of a person's token. Such a place numbers its passes by their turns, and only the latest is in force.
-// So a renewal shuts out one that this folder has never had, as after a restore.
-const OfPerson = "person-"
+// These begin the places of people's and limited tokens. Such a place numbers its passes by their turns, and only the latest is in force.
+// So a new token shuts out one that this folder has never had, as after a restore.
+const OfPerson, OfToken = "person-", "token-"
 
 const nowhere, unseen = "-", "?"
 
@@ -46,7 +46,7 @@ type Register struct {
 	entries map[Pass]entry
 	present map[Pass]string // nil until the folder is seen
 	unread  func(place string) bool
-	newest  map[string]Pass // by a person's place, the one that this process has numbered, and no earlier run can have replaced
+	newest  map[string]Pass // by a numbered place, the one that this process has numbered, and no earlier run can have replaced
 
 	loaded, learnt bool
 	logListsAll    bool // those in force too
@@ -58,6 +58,18 @@ type entry struct {
 }
 
 func (e entry) revoked() bool { return e.turns%2 == 1 }
+
+func numbered(place string) bool {
+	return strings.HasPrefix(place, OfPerson) || strings.HasPrefix(place, OfToken)
+}
+
+// with takes another count of the turns. A numbered pass never returns, though it got a new number while its revocation was missing.
+func (e entry) with(turns uint32) entry {
+	if numbered(e.place) {
+		return entry{max(e.turns, turns) | (e.turns|turns)&1, e.place}
+	}
+	return entry{max(e.turns, turns), e.place}
+}
 
 // See takes the folder's passes, each with its place, which is one word. Any other that it has had is revoked, unless
 // its place could not be read. One that only the log knows of is newer than the folder, and nobody has revoked it.
@@ -74,7 +86,7 @@ func (r *Register) Load(text string) {
 			var e entry
 			_, err := fmt.Sscanf(line, "%x %d %s", &pass, &e.turns, &e.place)
 			if had := r.entries[pass]; err == nil && (e.turns >= had.turns || !had.revoked() && had.place == unseen) {
-				r.entries[pass] = entry{max(e.turns, had.turns), e.place}
+				r.entries[pass] = e.with(had.turns)
 			}
 		}
 	})
@@ -115,7 +127,7 @@ func (r *Register) Learn(notes []mail.Note) {
 		r.learnt, r.logListsAll = true, logged[unlisted] > 0
 		for pass, turns := range logged {
 			e := r.entries[pass]
-			r.entries[pass] = entry{max(e.turns, turns), cmp.Or(e.place, unseen)}
+			r.entries[pass] = entry{e.turns, cmp.Or(e.place, unseen)}.with(turns)
 		}
 	})
 }
@@ -150,7 +162,7 @@ func (r *Register) change(f func()) {
 			place = e.place
 		case e.turns == 0 && r.logListsAll && e.place == RestoredEarly:
 			e.turns = 1
-		case strings.HasPrefix(place, OfPerson):
+		case numbered(place):
 			e.turns = r.turnsAt(place, pass, e)
 		case e.turns == 0 && listsAll:
 			e.turns = 2
@@ -164,7 +176,7 @@ func (r *Register) change(f func()) {
 	}
 }
 
-// turnsAt is for a person's pass. The highest turns at her place are kept as those of a pass that no folder has.
+// turnsAt is for a numbered pass. The highest turns at its place are kept as those of a pass that no folder has.
 func (r *Register) turnsAt(place string, pass Pass, e entry) uint32 {
 	counter := DigestOf("place " + place).Pass()
 	switch highest := r.entries[counter].turns; {
@@ -206,7 +218,7 @@ func (r *Register) Text() string {
 	return text.String()
 }
 
-// Missing returns the notes to write in a log that has these. A pass that was never revoked needs none.
+// Missing returns the notes to write in a log that has these. A pass that was never revoked or numbered needs none.
 func (r *Register) Missing(logged []mail.Note) (notes []mail.Note) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

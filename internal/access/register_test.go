@@ -2,6 +2,7 @@ package access
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
@@ -14,9 +15,11 @@ func started(t *testing.T, present map[Pass]string, file string, log []mail.Note
 	t.Helper()
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		r := new(Register)
-		for _, step := range order {
-			[]func(){func() { r.See(present, allRead) }, func() { r.Load(file) }, func() { r.Learn(log) }}[step]()
-		}
+		synctest.Test(t, func(*testing.T) { // each order at the same date
+			for _, step := range order {
+				[]func(){func() { r.See(present, allRead) }, func() { r.Load(file) }, func() { r.Learn(log) }}[step]()
+			}
+		})
 		if last != nil && last.Text() != r.Text() {
 			t.Errorf("the order %v gives\n%swhere another gave\n%s", order, r.Text(), last.Text())
 		}
@@ -35,8 +38,8 @@ func TestOnlyTheOwnerBringsBackWhatSheRevoked(t *testing.T) {
 		}
 	}
 	first := started(t, both, "", nil)
-	if expect("at first", first, false, false); first.Missing(nil) != nil {
-		t.Error("a node that has revoked nothing writes to its log")
+	if expect("at first", first, false, false); started(t, map[Pass]string{forward: ByHand}, "", nil).Missing(nil) != nil {
+		t.Error("a node that has no limited token, and has revoked nothing, writes to its log")
 	}
 	revoked := started(t, map[Pass]string{}, first.Text(), nil)
 	log := revoked.Missing(nil)
@@ -133,6 +136,25 @@ func TestARenewalShutsOutALinkThatItsFolderNeverHad(t *testing.T) {
 	renewed := run("", 2).Text()
 	if r := run(former, 1); !r.Revoked(1) || r.Revoked(9) || run(renewed, 2).Revoked(2) {
 		t.Error(r.Text())
+	}
+}
+
+func TestANewTokenShutsOutOneOfItsLabelThatItsFolderNeverHad(t *testing.T) {
+	old := map[Pass]string{1: OfToken + "phone", 9: OfToken + "screen"}
+	first := started(t, old, "", nil)
+	log := first.Missing(nil)
+	log = append(log, started(t, map[Pass]string{2: OfToken + "phone"}, "", log).Missing(log)...)
+	if r := started(t, old, first.Text(), log); !r.Revoked(1) || r.Revoked(9) {
+		t.Error(r.Text())
+	}
+}
+
+func TestNoNumberOutranksARevocationThatTurnsUpLate(t *testing.T) {
+	for _, place := range []string{OfToken + "phone", OfPerson + "ana"} {
+		late := started(t, map[Pass]string{}, "1 2 "+place+"\n", nil).Missing(nil)
+		if r := started(t, map[Pass]string{1: place}, "1 2000 "+place+"\n", late); !r.Revoked(1) {
+			t.Error(r.Text())
+		}
 	}
 }
 

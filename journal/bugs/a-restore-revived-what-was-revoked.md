@@ -70,6 +70,15 @@ A tester found both, and the scripts are their tests.
 - **Cost.** An edit by hand between the unpacking and the start is void, as in an emptied folder.
 - **Not covered.** To put back only `api.token` or the settings is an edit. An archive of a folder in which only e73af8b has run has neither sign.
 
+## A token that a restore had ended came back with an older copy
+
+- **Found by** a tester (a model): `relabelled_token_returns_with_an_old_folder`.
+- **Cause.** The restored folder had never had the label's first token, so to add and revoke the label did not touch that.
+- **Fix.** A label's tokens are numbered like a person's links. By reading, a token that got a new number while the log lacked its revocation would then outrank that. So a numbered pass is now void if any count says so.
+- **Tests.** `TestANewTokenShutsOutOneOfItsLabelThatItsFolderNeverHad`, `TestNoNumberOutranksARevocationThatTurnsUpLate`.
+- **Cost.** Two small notes for each token. The test that a node which has revoked nothing writes nothing now has only a forward. A wrong clock can void a new token as it can a new link.
+- **Not covered.** A token that is added and revoked before the node has caught up gets no number.
+
 ## Two histories for an edit by hand in a copy from before the upgrade
 
 1. Under 9ca07a8, the owner stops the node, writes token T and forward W, and copies the card. They are used, and leak. She takes both out, and upgrades. The card dies, and she copies the files back.

@@ -17,7 +17,7 @@ import (
 // Each limited token has a file, so that one can be revoked on a full disk, and damage costs only one. The files are in
 // no backup, or a restore would undo a revocation.
 const (
-	tokenPrefix, tokenSuffix = "token-", ".toml"
+	tokenPrefix, tokenSuffix = access.OfToken, ".toml"
 	// MaxTokens is the most limited tokens of a node.
 	MaxTokens = 1024
 )
