@@ -10,6 +10,8 @@ after(() => browser.close());
 const [clinic, home] = [await fresh(), await open("home", desktop)];
 home.on("dialog", (dialog) => dialog.accept());
 const choice = (/** @type {string} */ name) => clinic.getByRole("button", { name, exact: true });
+const marks = (/** @type {import("playwright-core").Page} */ page) =>
+  page.locator(".choices").evaluateAll((all) => all.map((each) => each.querySelector('[aria-pressed="true"]')?.textContent ?? ""));
 
 test("an urgent question rings at the first touch, in any section and without Start", async () => {
   await goTo(home, "Alerts");
@@ -39,7 +41,7 @@ test("a question that is asked again has one card, and one answer", async () => 
       .nth(1 - (i % 2))
       .press("Enter");
     await see(home, ".tally", `${name}: 1`);
-    assert.deepEqual(await clinic.locator('.choices [aria-pressed="true"]').allTextContents(), [name, name]);
+    assert.deepEqual(await marks(clinic), i % 2 ? [name, ""] : ["", name]);
   }
 });
 
@@ -55,7 +57,8 @@ test("a choice that is typed under the question counts", async () => {
 test("another phone of the home shows the answer that stands, and its call for help rings at the asker", async () => {
   await listen(home);
   const other = await fresh("home");
-  await see(other, '.bubble:first-child [aria-pressed="true"]', "Away");
+  await see(other, '.choices [aria-pressed="true"]', "Away");
+  assert.deepEqual(await marks(other), ["", "Away"]);
   await see(other, ".bubble:first-child", "for everyone at this node");
   await other.getByRole("button", { name: "Need help" }).first().press("Enter");
   await see(clinic, '.bubble:first-child [aria-pressed="true"]', "Need help");
@@ -117,4 +120,29 @@ test("no answer is shown to stand while another may have arrived after it", asyn
   await page.locator("button:enabled", { hasText: "Cancel" }).first().press("Enter");
   await see(page, ".bubble:last-child", "Need help", "Send again");
   assert.equal(await page.locator('.choices [aria-pressed="true"]').count(), 0);
+});
+
+test("an answer is marked only where it is sure to count", async () => {
+  /** @type {(list: string, again?: string) => Promise<string>} */
+  const call = async (list, again = "") => {
+    const { id } = await ask("clinic", "POST", `alerts?ask=Yes,No&reply_to=${again}`, { list, body: btoa("Dry?") });
+    while ((await ask("clinic", "GET", `alerts/${id}`)).delivered < 1);
+    return id;
+  };
+  const older = await call("clinic");
+  await call("clinic\nhome");
+  await call("clinic", older);
+  await call("clinic", older);
+  const page = await fresh("clinic");
+  /** @type {(question: number, name: string, ...want: string[]) => Promise<void>} */
+  const answer = async (question, name, ...want) => {
+    const choices = page.locator(".choices").nth(question);
+    await choices.locator("button:enabled", { hasText: name }).press("Enter");
+    await choices.getByRole("button", { name, pressed: true }).waitFor();
+    assert.deepEqual(await marks(page), want);
+  };
+  await answer(0, "Yes", "Yes", "", "", "");
+  await answer(1, "No", "Yes", "No", "", "");
+  await answer(2, "Yes", "Yes", "", "Yes", "Yes");
+  await answer(3, "No", "", "", "No", "No");
 });

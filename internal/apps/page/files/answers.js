@@ -21,46 +21,38 @@ const choiceIn = ({ ask = [] }, text, plain = caseless) =>
 export const typedChoice = (question, text) => choiceIn(question, text) ?? choiceIn(question, text, asTyped);
 
 /**
- * Returns the ids of a question and its repeats. A repeat replies to the sender's alert, whose id the first question lacks,
- * so it belongs to the nearest one before it that has the same words.
- * @param {Entry} question
- * @param {Entry[]} thread
+ * Says whether two questions are of one roll call, or undefined if only the asker knows. A repeat replies to the asker's alert.
+ * The first question lacks that id, may never have come, and has a further id for each corrected list.
+ * @param {Entry} a
+ * @param {Entry} b
  */
-function rollCallOf(question, thread) {
-  const alike = thread.filter(
-    ({ kind, ask, body }) => kind === "received" && ask?.join() === question.ask?.join() && body === question.body,
-  );
-  /** @type {Map<string, string>} by the id of an alert or a question, that of the first question */
-  const firsts = new Map();
-  let nearest = "";
-  for (const { id, reply_to: alert } of alike) {
-    if (!alert) nearest = id;
-    else if (!firsts.has(alert)) {
-      firsts.set(alert, nearest || id);
-      nearest = "";
-    }
-    firsts.set(id, firsts.get(alert ?? "") ?? id);
-  }
-  return alike.map(({ id }) => id).filter((id) => firsts.get(id) === firsts.get(question.id));
+function oneRollCall(a, b) {
+  if (a.id === b.id) return true;
+  if (!a.reply_to && !b.reply_to) return false;
+  return a.reply_to === b.reply_to && a.body === b.body && a.ask?.join() === b.ask?.join() ? true : undefined;
 }
 
 /**
  * Returns the latest answer since a question came, to it or to another asking of it. There is none while a later one, which
- * differs, may have arrived.
+ * differs, may have replaced it.
  * @param {Entry} question
  * @param {Entry[]} thread
  */
 export function standingAnswer(question, thread) {
-  const ids = rollCallOf(question, thread);
-  const sent = thread
-    .slice(thread.indexOf(question))
-    .filter(({ kind, reason, reply_to = "" }) => kind === "sent" && reason !== "expired" && ids.includes(reply_to));
-  const unsent = drafts().filter(({ stopped, fields }) => !stopped && ids.includes(fields?.reply_to ?? ""));
+  const questions = new Map(thread.filter(({ kind, ask }) => kind === "received" && ask).map((each) => [each.id, each]));
   /** @type {string | undefined} */
   let standing;
-  for (const message of sent) {
-    const choice = choiceIn(question, textOf(message));
-    if (choice && choice !== standing) standing = message.state === "failed" ? undefined : choice;
+  /** @type {(text: string, to: string | undefined, inDoubt: boolean) => void} */
+  const weigh = (text, to, inDoubt) => {
+    const asked = questions.get(to ?? "");
+    const counts = asked ? oneRollCall(question, asked) : false;
+    const choice = counts !== false && choiceIn(question, text);
+    if (choice && choice !== standing) standing = counts && !inDoubt ? choice : undefined;
+  };
+  for (const message of thread.slice(thread.indexOf(question))) {
+    const { kind, state, reason, reply_to } = message;
+    if (kind === "sent" && reply_to && reason !== "expired") weigh(textOf(message), reply_to, state === "failed");
   }
-  return unsent.map(({ text }) => choiceIn(question, text)).findLast(Boolean) ?? standing;
+  for (const { stopped, text, fields } of drafts()) if (!stopped) weigh(text, fields?.reply_to, false);
+  return standing;
 }
