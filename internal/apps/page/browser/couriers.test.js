@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ask, fresh, moment } from "./clinic.js";
-import { browser, complaints, inspect, kill, say, see, start, voltmesh } from "./rig.js";
+import { browser, complaints, inspect, kill, open, phone, say, see, start, voltmesh, writeTo } from "./rig.js";
 
 await voltmesh("harbor", ["send", "farm", "Hello", "--wait"]);
 await voltmesh("harbor", ["send", "clinic", "Hello", "--wait"]);
@@ -41,12 +41,26 @@ test("one tap has a friend carry what waits, and the page says when the node can
   assert.deepEqual(complaints, []);
 });
 
-test("the page says what still needs the node: a message that is not carried, or a cancel that a courier has not heard", async () => {
+test("the page says what still needs the node: a message that is unlisted or not carried, or a cancel that a courier has not heard", async () => {
   const page = await fresh("farm");
   await say(page, "Third");
   const third = page.locator(".bubble", { hasText: "Third" });
   await third.getByRole("button", { name: "Let friends carry it" }).press("Enter");
   await see(page, ".bubble", "Third", "Safe to switch off", "runs out, in 23 hours");
+
+  const doubt = "Other messages may still need this node";
+  await page.route("**/v1/alerts", (route) => route.fulfill({ json: { alerts: [{ unsent: 1 }] } }));
+  await see(page, ".bubble", "Third", doubt);
+  await page.unrouteAll();
+  await see(page, ".bubble", "Third", "Safe to switch off");
+  const token = await voltmesh("clinic", ["person", "add", "ana"]);
+  const hers = await open("clinic", phone, (link) => link.replace(/token=.*/, `token=${token}`));
+  await writeTo(hers, "farm");
+  await say(hers, "Need insulin");
+  await see(page, ".bubble", "Third", doubt);
+  await hers.getByRole("button", { name: "Let friends carry it" }).press("Enter");
+  await see(hers, ".bubble", "Need insulin", doubt, "harbor will bring it");
+
   await say(page, "Fourth");
   await see(page, ".bubble", "Third", "Other messages still need this node");
   await kill("harbor");

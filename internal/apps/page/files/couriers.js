@@ -52,8 +52,9 @@ const list = new Intl.ListFormat("en");
  * @param {Waiting | undefined} message
  * @param {string} tag
  * @param {Map<string, Waiting>} outbox
+ * @param {boolean} whole whether the node is known to have no other unsettled mail
  */
-export function courierNotes(message, tag, outbox) {
+export function courierNotes(message, tag, outbox, whole) {
   if (!message?.couriers) return [];
   const { to, state, couriers, no_courier, left_s = 0 } = message;
   const note = (/** @type {string} */ tone, /** @type {string} */ word, /** @type {string} */ why) => [
@@ -68,7 +69,8 @@ export function courierNotes(message, tag, outbox) {
     const unless = `If ${to} has an older version or a new disk, it may wait until you are back.`;
     const brings = `${list.format(couriers)} will bring it if ${to} is in reach before its time runs out, in ${span(left_s)}. ${unless}`;
     const needy = [...outbox.values()].some((each) => (each.state === "pending") !== Boolean(each.couriers?.length));
-    return needy ? note("wait", "Other messages still need this node.", brings) : note("good", "Safe to switch off.", brings);
+    if (needy) return note("wait", "Other messages still need this node.", brings);
+    return whole ? note("good", "Safe to switch off.", brings) : note("wait", "Other messages may still need this node.", brings);
   }
   /** @type {Record<string, string>} */
   const reasons = {

@@ -69,13 +69,13 @@ function show() {
 
 /** @param {Status} status */
 async function refreshSection(status) {
-  const { closed, pending, unconfirmed } = status.mail;
+  const { closed } = status.mail;
   part("alerts-unknown").hidden = !closed;
   part("sent-alerts").hidden = !!closed;
   if (book.loaded && !book.kept) await refreshWelcome(status);
   if (place().tab === "friends") await refreshRoute().catch((error) => update(part("route-note"), explain(error)));
   if (closed) return;
-  await refreshOutbox(pending + unconfirmed);
+  await refreshOutbox(status.mail, true);
   const unread = allUnread()
     .flatMap(({ id, reply_to }) => (reply_to ? [id] : []))
     .join();

@@ -12,7 +12,7 @@ import { attempt, button, count, explain, find, make, onSubmit, part, update } f
 import { cancelDraft, draftEvents, drafts, forget, replaced, save, send } from "./drafts.js";
 import { showList } from "./list.js";
 import { breakable, startOf } from "./long.js";
-import { outbox } from "./outbox.js";
+import { outbox, outboxIsWhole } from "./outbox.js";
 import { attachment, isFile, isPhoto, shrink } from "./photos.js";
 import { readSoFar, watchReading, whollyInView } from "./reading.js";
 import { bodyOf, describe, describeDraft, span, textOf, timeOf } from "./words.js";
@@ -133,7 +133,7 @@ function sentBubble(message) {
   const item = bubble(true, contentOf(message), timeOf(message.at), describe(message, outbox.get(id)));
   const waits = !state && !cancelled;
   const actions = waits ? [act("Cancel", id, () => tryToCancel(id))] : [];
-  if (!state || message.reason === "unconfirmed") item.append(...courierNotes(outbox.get(id), "p", outbox));
+  if (!state || message.reason === "unconfirmed") item.append(...courierNotes(outbox.get(id), "p", outbox, outboxIsWhole));
   const failure = cancelled ? undefined : failedCancels.get(id);
   if (failure) item.append(make("p", { class: "quiet bad" }, make("b", {}, "The cancel failed."), waits ? ` ${failure} Try again.` : ""));
   if (message.person) item.append(make("p", { class: "quiet" }, `It was sent by ${message.person}, whom this node has lost.`));

@@ -1,6 +1,6 @@
 // What the node has sent that is not settled, and why.
 
-/** @import { Waiting } from "../types.js" */
+/** @import { Alert, Waiting } from "../types.js" */
 import { call, cancel, cancelSeconds } from "./api.js";
 import { book, sentMessage } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers, noteWishes } from "./couriers.js";
@@ -14,8 +14,22 @@ const mostRows = 50;
 /** @type {Map<string, Waiting>} by id, oldest first */
 export let outbox = new Map();
 
-/** @param {number} unsettled how many the status says that there are */
-export async function refreshOutbox(unsettled) {
+/** Whether that is known to be all of the node's. It can lack people's mail, an alert's unsent names, and further pages. */
+export let outboxIsWhole = false;
+
+/** A token need not have the right to know. */
+const alertsAreSent = () =>
+  call("GET", "alerts").then(
+    (/** @type {{ alerts: Alert[] }} */ { alerts }) => alerts.every(({ unsent }) => unsent === 0),
+    () => false,
+  );
+
+/**
+ * @param {{ pending: number, unconfirmed: number }} counts
+ * @param {boolean} ofNode whether those are of all the node's mail
+ */
+export async function refreshOutbox(counts, ofNode) {
+  const unsettled = counts.pending + counts.unconfirmed;
   /** @type {Waiting[]} */
   const all = [];
   for (let cursor = "", pages = 0; unsettled > 0 && pages < mostPages && all.length === pages * pageSize; pages++) {
@@ -24,9 +38,11 @@ export async function refreshOutbox(unsettled) {
     all.push(...page.messages);
     cursor = page.cursor;
   }
+  const pending = all.filter(({ state }) => state === "pending");
+  const allListed = ofNode && all.length < mostPages * pageSize && pending.length >= counts.pending && all.length >= unsettled;
+  outboxIsWhole = allListed && pending.some(({ couriers }) => couriers) && (await alertsAreSent());
   outbox = new Map(all.map((message) => [message.id, message]));
   noteWishes(all);
-  const pending = all.filter(({ state }) => state === "pending");
   const others = book.loaded ? pending.filter(({ id }) => !sentMessage(id)).length : 0;
   for (const link of document.querySelectorAll("a.others")) {
     link.toggleAttribute("hidden", others === 0);
@@ -53,7 +69,7 @@ function waitingRow(message) {
     make("b", {}, `To ${to}`),
     message.state === "pending" ? button("Cancel", id, () => attempt("waiting", stop)) : make("span", {}, "Not confirmed"),
     make("span", { class: "quiet" }, `It has waited for ${span(age_s)}. ${obstacle(to, waiting_for)}`),
-    ...courierNotes(message, "span", outbox),
+    ...courierNotes(message, "span", outbox, outboxIsWhole),
     ...(mayAskCouriers(message) ? [button(courierLabel, id, () => attempt("waiting", () => askCouriers(id, outbox)))] : []),
   );
 }

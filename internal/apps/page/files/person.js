@@ -22,5 +22,5 @@ export async function refreshPerson() {
   if (!nodeFreesLater) nodeFreesLater = await call("POST", "inbox/ack-read?later=true").then(Boolean, () => false);
   // Until then, what she has read keeps its copies at the node's friends.
   if (person.inbox_used > 0.5) await call("POST", "inbox/ack-read");
-  await refreshOutbox(person.pending + person.unconfirmed);
+  await refreshOutbox(person, false);
 }
