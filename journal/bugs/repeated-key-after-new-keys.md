@@ -31,3 +31,12 @@ Both ends must have run this release at the first try.
 **Cost.** A home sees both questions, and only its answer to the newer one counts.
 
 **Not taken.** Counting any reply to an unknown id. A late "Safe" for an earlier drill would then count for the storm.
+
+## A repeat that fails is called expired (open)
+
+**Found by** a tester, with `repeat_by_new_keys_is_called_expired`. A cancel has only the new tag, and a likeness needs the whole letter.
+
+Two fixes were weighed by reading. Neither was built, for lack of time.
+
+- `unknown` whenever older keys wrote here. Rows do not name their sender, and last very long, so each later keyed cancel would be `unknown`.
+- The cancel carries the hash of the key. A lapsed letter's record drops its trailer, so the sender must store that hash anew, and pouches must carry it. The destination needs it in each row. Three of the likeness's seven bytes would make 1 in 170 such cancels `unknown` at 100,000 rows, and weaken the likeness against a thief. A further field costs memory for each id, and is the one to try.

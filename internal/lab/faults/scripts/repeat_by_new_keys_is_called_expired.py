@@ -1,0 +1,48 @@
+"""Promise 3, and docs/mail.md "New keys": if the new machine repeats a message with the same key, the destination "calls it delivered".
+`expired` means "It never arrived and never will".
+
+home sends an order with a key, and the clinic reads it. home's keys are replaced. The clinic is off for some seconds.
+The new machine repeats the order with the same key, and cancels it (FAULT_CASE=deadline: its deadline passes). The clinic returns.
+
+Right: the repeat does not end as `expired`. FAULT_CONTROL=1 gives home an empty disk instead of new keys, and it ends as `delivered`.
+"""
+import os
+import shutil
+import time
+
+import handrig
+from handrig import Node, befriend, private_namespaces, start, until, verdict
+
+private_namespaces()
+from guards_rig import CONTROL, need
+
+home, hub, clinic = Node("home"), Node("hub"), Node("clinic")
+befriend(home, hub)
+befriend(hub, clinic)
+start(home, hub, clinic)
+by_deadline = os.environ.get("FAULT_CASE") == "deadline"
+
+
+def order(node: Node) -> str:
+    code, answer = node.call("/v1/send/clinic?deadline=" + ("5s" if by_deadline else "1h"), b"send 40 units of insulin", "order-41")
+    need(code == 202, f"the order is accepted: {answer}")
+    return str(answer["id"])
+
+
+first = order(home)
+need(until(20, lambda: home.state(first) == "delivered") is not None and clinic.inbox(), "the clinic reads it")
+home.kill()
+if CONTROL:
+    shutil.rmtree(home.dir / "data")
+else:
+    plain = handrig.sh
+    handrig.sh = lambda *args: plain(*args, *["--replace"] * ("enroll" in args))
+    home = Node("home")
+    home.add(hub)
+start(home)
+clinic.kill()
+repeat = order(home)
+time.sleep(7) if by_deadline else home.call(f"/v1/sent/{repeat}/cancel", b"")
+start(clinic)
+until(40, lambda: home.state(repeat) not in ("pending", "failed unconfirmed"))
+verdict(home.state(repeat) != "failed expired", f"the clinic has read {clinic.inbox()}, and the repeat of its key is: {home.state(repeat)}")
