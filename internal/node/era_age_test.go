@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // restoring has restored the clinic from a backup ten seconds ago. It waits for c2, and the towns are apart.
@@ -61,4 +62,16 @@ func TestAnImageOfACatchUpDoesNotTakeALetterAgain(t *testing.T) {
 	w.opens("clinic")
 	w.apart(2, w.Restore)
 	w.become(2*resumption, "unknown", ids...)
+}
+
+func TestMailThatIsYoungerThanARestoreOutlastsItsFriendsRestarts(t *testing.T) {
+	knownissue.Expect(t, "Mail can be unknown though it left after every loss")
+	w := restoring(t)
+	ids := w.entrusts(byCourier("m2", 0))
+	w.each(w.Kill, "clinic", "c1")
+	w.Run(time.Minute)
+	w.each(w.Start, "clinic", "c1", "c2")
+	w.opens("clinic")
+	w.apart(2, w.Restore)
+	w.become(2*resumption, "delivered", ids...)
 }

@@ -311,3 +311,47 @@ func TestAnErasureTakesThePiecesOfANoteThatWasHalfFetched(t *testing.T) {
 		t.Error("the disk has it")
 	}
 }
+
+func TestAHalfFetchedNoteOutlastsTheErasureOfAnother(t *testing.T) {
+	knownissue.Expect(t, "A half-fetched line of the page's history, or a half-fetched pouch, can be lost")
+	w := fetchesItsNotes(t, 1)
+	w.lose("h1", w.Snapshot, w.Wipe)
+	w.opens("home")
+	fetched, _ := w.notes()
+	w.dropsNotesFrom(len(fetched) - 1)
+	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+	w.Run(resumption)
+	w.lose("h1", w.Rollback)
+	w.Run(resumption)
+	w.getsNotes(manyNotes - 1)
+}
+
+func TestAHalfFetchedPouchGetsItsRest(t *testing.T) {
+	knownissue.Expect(t, "A half-fetched line of the page's history, or a half-fetched pouch, can be lost")
+	pouchComesBackLate(t, resumption)
+}
+
+func TestAPouchComesBackWithAFriendsDisk(t *testing.T) {
+	t.Parallel()
+	pouchComesBackLate(t, 0)
+}
+
+// pouchComesBackLate has a courier fetch a pouch for so long. Its friends' disks then go away, and one comes back.
+func pouchComesBackLate(t *testing.T, fetching time.Duration) {
+	w, _ := fetchesItsPouch(t)
+	w.Run(fetching)
+	w.each(w.Kill, "home", "c1")
+	w.Snapshot("c1")
+	for _, friend := range w.linked("h1") {
+		w.Wipe(friend)
+		w.Change("h1", friend, func(c *radio.Conditions) { c.KbitPerS = 1000 })
+	}
+	w.each(w.Start, "home", "c1")
+	w.opens("h1")
+	carries := func() bool { return w.Node("h1").Status().Mail.Carrying > 0 }
+	if w.Run(resumption); carries() {
+		t.Fatal("it has the whole pouch")
+	}
+	w.restart("c1", w.Rollback)
+	w.within(5*time.Minute, "h1 to carry the pouch", carries)
+}

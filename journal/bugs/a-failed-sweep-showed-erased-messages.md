@@ -12,4 +12,4 @@
 
 **Cost.** Each try can fill the disk for a moment. Meanwhile what the page sends gets no notes, or the erased lines would get theirs again, so the node is not `covered`.
 
-**Left.** If the empty file cannot be made either, a restart shows those lines for the seconds until its mail opens. That is by reading.
+**Left.** If the empty file cannot be made either, a restart shows those lines for the seconds until its mail opens. `TestASweepThatCannotMarkItsFailureShowsNothingErased` is expected to fail. Answering 503 in every start would end it, but an ordinary start must hide no conversation.

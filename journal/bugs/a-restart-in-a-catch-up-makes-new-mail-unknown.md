@@ -20,3 +20,4 @@ Both cases of the script now hold. 1,000 seeds from 2801000, 200 for each of fiv
 
 **Left.** The letter is still `unknown` if those friends restart too, if the restart comes within half a second of their answers, or if it comes after one has stored the new term and before the log opens.
 And by reasoning, a letter can come twice if the replaced machine runs while the restored one is off, reaches none of those friends, takes the letter, and loses its receipt. That already held just after a catch-up.
+The promises do not allow the first of these, as that mail was not under way at the loss. `TestMailThatIsYoungerThanARestoreOutlastsItsFriendsRestarts` is expected to fail. Only the time of day could time that restart, and a wrong one would give a double.

@@ -101,3 +101,4 @@ With the new friend off, opening undoes the cancel in the second, and waiting br
 **Not built.** Trusting a friend that ran throughout and heard no farewell. It does so in both pasts.
 
 `TestLimitFormerFriendsARestoredNodeLosesNothingOnceTheyAreGivenUp` plays the eight seeds on with that remedy. Nothing is lost, false or stuck, so the `loss` of 617000354 is the wait. The judge is unchanged, and the seeds stay expected failures.
+Seeds 2801003 and 2801264 have joined that test, and the `loss` of the second is the wait too.

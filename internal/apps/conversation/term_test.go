@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -38,7 +39,14 @@ func TestAnOldFileNeverShowsWhatWasErased(t *testing.T) {
 	expect(t, b)
 }
 
-func TestASweepThatFailsShowsNothingErasedAndIsRepeated(t *testing.T) {
+func TestASweepThatFailsShowsNothingErasedAndIsRepeated(t *testing.T) { sweepFails(t, true) }
+
+func TestASweepThatCannotMarkItsFailureShowsNothingErased(t *testing.T) {
+	knownissue.Expect(t, "Erased lines can show during a start")
+	sweepFails(t, false)
+}
+
+func sweepFails(t *testing.T, canMark bool) {
 	b, f := newBook(t)
 	check(t, errors.Join(b.Begin(), say(b, "secret")))
 	f.arrive("secret answer")
@@ -48,6 +56,9 @@ func TestASweepThatFailsShowsNothingErasedAndIsRepeated(t *testing.T) {
 	putBack()
 	obstacle := string(b.file) + ".new"
 	check(t, os.Mkdir(obstacle, 0o700))
+	if !canMark {
+		check(t, os.Symlink("no/folder", string(b.file.unswept())))
+	}
 	f.catchUps = 1
 	for range 2 {
 		b, f.noteErr = b.reopen(), nil

@@ -118,7 +118,7 @@ func TestASeedWithANeedlessUnknownBreaksNothingElse(t *testing.T) {
 func TestLimitFormerFriendsARestoredNodeLosesNothingOnceTheyAreGivenUp(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, seed := range []uint64{617000195, 617000354, 617000413, 617000419, 617000444, 617000481, 617000482, 618000177} {
+	for _, seed := range []uint64{617000195, 617000354, 617000413, 617000419, 617000444, 617000481, 617000482, 618000177, 2801003, 2801264} {
 		trial := NewTrial(seed, AtFriends)
 		at := trial.Faults[len(trial.Faults)-1].At + 20*time.Second
 		for i, l := range trial.Links {
