@@ -57,7 +57,7 @@ func (w *towns) keepsStateThoughH1FailsNow(id string) {
 	w.Wipe("home")
 	w.Start("home")
 	w.opens("home")
-	w.become(resumption, before, id)
+	w.become(0, before, id)
 }
 
 // The home restarts with m2 unsent, and the clinic has m1 of a higher term. The home cannot tell which was offered first.

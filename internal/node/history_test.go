@@ -75,7 +75,10 @@ func fetchesItsNotes(t *testing.T, friends int) *towns {
 func TestNotesHoldUpNoCatchUp(t *testing.T) {
 	knownissue.Expect(t, "The page's history and carried mail slow a catch-up")
 	w := withNotes(t, 2)
-	w.lose("home", w.Wipe)
+	w.restart("home", w.Wipe)
+	w.within(resumption/2, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	w.Run(10 * time.Second)
+	w.become(resumption/3, "delivered", w.write(0, "m1")...)
 }
 
 func TestAFaultInACatchUpTakesNoNotes(t *testing.T) {
@@ -186,16 +189,54 @@ func TestNotesOutlastTheOnlyFriendThatHadTheirTrim(t *testing.T) {
 	w.getsNotes(10)
 }
 
-func TestASmallDiskIsFreedAfterACatchUpWhileAFriendIsAway(t *testing.T) {
+func TestNoTrimDropsNotesThatAreBack(t *testing.T) {
+	w := hasTheOnlyNotesInReach(t)
+	w.dropsNotesFrom(10)
+	w.Run(20 * time.Minute)
+	w.Start("h2")
+	w.getsNotes(10)
+}
+
+// hasTheOnlyNotesInReach ends home's catch-up. Then h2 is off, and h1 loses its disk.
+func hasTheOnlyNotesInReach(t *testing.T) *towns {
+	t.Parallel()
 	w := fetchesItsNotes(t, 2)
 	w.within(5*time.Minute, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
 	w.Kill("h2")
 	w.restart("h1", w.Wipe)
-	w.IgnoreInbox("clinic", false)
-	w.Disk("home").SetFree(3 << 20)
-	w.takesMoreThanFits()
+	return w
+}
+
+func TestASmallDiskIsFreedAfterACatchUpWhileAFriendIsAway(t *testing.T) {
+	for name, meanwhile := range map[string]func(w *towns){
+		"nothing":   func(*towns) {},
+		"power cut": func(w *towns) { w.CutPower("home"); w.Start("home"); w.Run(resumption) },
+		"less room": func(w *towns) { w.Disk("home").SetFree(2300 << 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := hasTheOnlyNotesInReach(t)
+			w.Disk("home").SetFree(3 << 20)
+			meanwhile(w)
+			w.takesMoreThanFits()
+			w.Start("h2")
+			w.Run(30 * time.Minute) // for the second copies
+			w.getsNotes(manyNotes)
+		})
+	}
+}
+
+func TestNotesWaitForRoomThatSomethingElseHasTaken(t *testing.T) {
+	t.Parallel()
+	w := fetchesItsNotes(t, 2)
+	w.Kill("h2")
+	w.restart("h1", w.Wipe)
+	w.Disk("home").SetFree(0)
 	w.Start("h2")
-	w.Run(30 * time.Minute) // for the second copies
+	w.Run(10 * time.Minute)
+	w.Disk("home").SetFree(3 << 20)
+	w.within(5*time.Minute, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	w.takesMoreThanFits()
+	w.Run(30 * time.Minute)
 	w.getsNotes(manyNotes)
 }
 
@@ -208,6 +249,7 @@ func TestNotesOutlastAFriendsDiskThatIsMissingForLong(t *testing.T) {
 // takesMoreThanFits sends more than the disk holds, each as soon as there is room. The notes take minutes to cross a link.
 func (w *towns) takesMoreThanFits() {
 	w.t.Helper()
+	w.IgnoreInbox("clinic", false)
 	for _, label := range labels("n", 1, 170) {
 		w.within(5*time.Minute, "home to have room", func() bool { return !w.Node("home").Status().Mail.DiskFull })
 		w.become(2*resumption, "delivered", w.write(20_000, label)...)

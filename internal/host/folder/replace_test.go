@@ -92,6 +92,17 @@ func TestARestoredAuthorityRevokesForgottenKeysWhateverTheirDate(t *testing.T) {
 	}
 }
 
+func TestARestoredAuthorityRevokesForgottenKeysThatFollowedARemedy(t *testing.T) {
+	knownissue.Expect(t, "A restored authority's revocation can be overruled")
+	dir, backup := authorityAndBackup(t)
+	must(Revoke(dir, "a", 1, 9e15))
+	forgotten := must(Replace(dir, requestOfA(2))).Notice
+	heard := identity.NewNotices(must(openAuthority(dir)).network.Authority)
+	if addNotices(heard, []identity.Notice{must(Revoke(backup, "a", 0, 0)), forgotten}); !heard.Revoked("a") {
+		t.Error("keys from before the revocation have the name")
+	}
+}
+
 func TestATieAfterAForgottenRevocationNeedsTheWholeRemedy(t *testing.T) {
 	dir, backup := authorityAndBackup(t)
 	all := []identity.Notice{must(Revoke(dir, "a", 0, 0)), must(Replace(dir, requestOfA(2))).Notice, must(Replace(backup, requestOfA(3))).Notice}

@@ -62,3 +62,18 @@ func TestBulkOpensOnlyWithItsOwnOutline(t *testing.T) {
 		t.Error(mixed, cut, changed)
 	}
 }
+
+func FuzzParts(f *testing.F) {
+	owner, run := NewSecrets(identity.NewKeys(identity.Seed{1})), mark.Run{Mark: mark.Mark{Place: 1, Boot: 1}, Last: 1}
+	with := func(sheet ...byte) []byte {
+		return batch.AppendRecord(batch.Header{}.Append(nil, run.Mark), mark.Mark{}, run.Mark, sheet)
+	}
+	outline := owner.seal('o', with(batch.KindStub, 4, 'g'), run.Append(nil, mark.Mark{})...)
+	f.Add(wire.AppendBytes(nil, outline))
+	f.Add(append(wire.AppendBytes(nil, outline), owner.seal('O', []byte("oods"), outline...)...))
+	f.Fuzz(func(t *testing.T, parts []byte) {
+		if body, err := owner.openParts(run, parts); err == nil && !bytes.Equal(batch.Unpadded(body), with([]byte("goods")...)) {
+			t.Errorf("it opens as %q", body)
+		}
+	})
+}
