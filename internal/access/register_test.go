@@ -187,3 +187,14 @@ func TestARenewalOutranksOneThatIsDatedAheadAndTurnsUpAfterARestart(t *testing.T
 		t.Error(r.Text())
 	}
 }
+
+func TestARenewalsDateOutranksEarlierOnesThatTurnUpAfterARestart(t *testing.T) {
+	earlier, present := started(t, map[Pass]string{1: OfPerson + "ana"}, "1 8 person-ana\n", nil), map[Pass]string{2: OfPerson + "ana"}
+	var renewed Register // at today's date
+	renewed.See(present, allRead)
+	renewed.Load("")
+	renewed.Learn(nil)
+	if r := started(t, present, renewed.Text(), earlier.Missing(nil)); r.Revoked(2) {
+		t.Error(r.Text())
+	}
+}
