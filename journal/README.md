@@ -145,6 +145,7 @@ Each file here is one design decision: the problem, every option with its number
 - [A second reading of the changed checks and the limits](second-reading-of-the-limits.md)
 - [What needs each of the judges' excuses](what-needs-each-excuse.md)
 - [A second reading of the fixes since 16e583e6](second-reading-of-the-later-fixes.md)
+- [A second reading of the fixes since 1575b623](second-reading-of-the-last-fixes.md)
 - [The clients' record at store format 4](record-of-format-4.md)
 - [First use of people and couriers](first-use-of-people-and-couriers.md)
 - [The clients' record of the faster mail](record-of-the-faster-mail.md)

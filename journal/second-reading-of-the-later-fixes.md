@@ -2,6 +2,7 @@
 
 A reader (a model) that wrote none of them read each hunk that took a line out of a test, judge, model or script, and tried to refute each new limit.
 It read up to 163c6d14, and changed no product code and no judge. Where an entry in `bugs/` disagrees with this one, this one is later. Figures are from the simulator, and refutations are reasoned.
+[The next reader](second-reading-of-the-last-fixes.md) added what has changed since.
 
 ## Changed tests
 
@@ -25,11 +26,11 @@ It read up to 163c6d14, and changed no product code and no judge. Where an entry
 
 ## Claims that fell
 
-Each is a known issue, with a test that is expected to fail.
+Each became a known issue, with a test that is expected to fail.
 
 | Claim | What would tell the pasts apart, or be right in both | Is today's side the lesser harm? |
 |---|---|---|
-| Forgotten keys outlast a revocation, with no date or a later one. | Each revocation has a random number, and later keys name it. That needs no clock. The entry rejects it for its cost, and has a way to cross 9ca07a8 too. | Yes, for plain use. But a thief gains by it. |
+| Forgotten keys outlast a revocation, with no date or a later one. | Each revocation has a random number, and later keys name it. That needs no clock. The entry rejects it for its cost, and has a way to cross 9ca07a8 too. | Yes, for plain use. But a thief gains by it. Keys have [since named the revocations that they follow](bugs/a-restored-authority-could-not-revoke.md), which narrows the issue. |
 | A signed-out link can be copied from the history (PG2). | A link that works once, and a secret that is never in an address. | No. It is only simpler. |
 | Senders accept too much in an outage (KA42, KJ1). | In the seeds they can reach each other. In the new test a town accepts 192 letters, and 74 arrive. | Yes: the failures are true. The proof holds only for senders that are each alone. |
 | `blackout_makes_an_old_loss_look_new`, `upgrade_old_friend_makes_waiting_mail_unknown` | The other past needs a long cut from the friend that stayed on. The scripts have none, and that friend could say so. | Yes. The pair that the passing test plays does stand. |
@@ -39,13 +40,13 @@ Each is a known issue, with a test that is expected to fail.
 | A piece of 891f273 is timed by the wrong boot (KA11). | With its disk intact, a boot can choose a clock far from the last one's. | Yes, as it is so rare. A lost disk, and that release as the destination, stay limits. |
 | A cursor names only 32 letters (KC3). | A longer one. The judge no longer excused that double, but the manual still did. | Yes. The other side is a loss. |
 | A late witness does not time a handover, and the limit covers that. | It times the same boot's mail. | Yes. The failure is true. |
-| History and pouches are given up for room, or after an hour. | The node could wait, as 9ca07a8 did, or take them when they turn up. | No. A slow catch-up became a loss: 100 notes of 100 in the test. |
-| A friend that is given up while it sends brings back nothing. | The rest could be fetched with the node open. | No. |
+| History and pouches are given up for room, or after an hour. | The node could wait, as 9ca07a8 did, or take them when they turn up. | No. A slow catch-up became a loss: 100 notes of 100 in the test. That has [since been undone](bugs/a-catch-up-fetched-all-before-it-opened.md#undone), and the node waits again. |
+| A friend that is given up while it sends brings back nothing. | The rest could be fetched with the node open. | No. The rest is [now fetched later](bugs/a-catch-up-ruled-on-what-it-had-no-chance-to-fetch.md#a-friend-that-is-still-sending). |
 
 Two more losses had no entry among the known issues.
 
-- A long read error on a disk with no free inode. Its fixer had reasoned that.
-- **One of two friends that were given up returns.** Seed 995000585 looked only late, but a friend with the letter had been back for 31 s. `putsOff` fetches nothing while another friend is away, and a trim then erases the copy. Unread mail that was `delivered` was lost so. 16e583e6 has the same wait. The loss has [since been narrowed](bugs/a-trim-erased-what-was-put-off.md).
+- A long read error on a disk with no free inode. Its fixer had reasoned that. It has [since been fixed](bugs/a-long-read-error-lost-mail.md).
+- **One of two friends that were given up returns.** Seed 995000585 looked only late, but a friend with the letter had been back for 31 s. `putsOff` fetches nothing while another friend is away, and a trim then erases the copy. Unread mail that was `delivered` was lost so. 16e583e6 has the same wait. The loss has [since been fixed](bugs/a-trim-erased-what-was-put-off.md), and the wait stays.
 
 Nor was it listed that a renewed link can be voided under a wrong clock. It is now.
 
@@ -71,14 +72,14 @@ Three verdicts rest on part of the evidence: KA43 was not played on real process
 
 | Promise | Now | Listed as |
 |---|---|---|
-| T2, D1 | No `delivered` while no friend of the sender can write. | A limit |
+| T2, T3, D1 | No `delivered` or `expired` while no friend of the sender can write. | A limit |
 | K2, U3, A11 | A restore can wait for its owner, or undo what only a newer friend knew. | A limit |
 | X15 | A long read error loses a letter's place. | A limit |
 | X19 | A friend that stayed on does not time a run that never heard it. | A limit |
 | PE8 | Clocks can fail a new holder's mail, or give her the last one's. | A limit |
 | N5, X18 | A restored authority's revocation can be overruled. | A known issue |
-| K3, CO4, P12 | History and pouches can be lost while a friend has them. | A known issue |
-| K8 | A friend that was given up may bring back nothing. | A known issue |
+| K3, CO4, P12 | No longer weaker: history and pouches are fetched before the node opens. | The slow catch-up is a known issue |
+| K8 | A friend that was given up can bring its mail back late. | A known issue |
 | B7, O1 | A town that is cut off accepts too much. | A known issue |
 | X12, X13, D14, D15 | A friend on 891f273, or a blackout, can make mail `unknown`. | A known issue |
 | X21 | Ages beside 891f273 can be minutes out. | Both |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -63,6 +64,15 @@ func TestAFriendThatWasGivenUpAsTooSlowBringsBackTheRest(t *testing.T) {
 	w.clinicDoesWithoutItsFriend()
 	w.Run(10 * time.Minute)
 	w.reads(resumption, unread...)
+}
+
+func TestAFriendThatWasGivenUpAsTooSlowBringsBackTheRestOnceItIsQuick(t *testing.T) {
+	knownissue.Expect(t, "Mail waits at a friend that was given up while it was sending")
+	w, unread := halfCaughtUp(t)
+	w.clinicDoesWithoutItsFriend()
+	w.Change("clinic", "c1", func(c *radio.Conditions) { c.KbitPerS = 10_000 })
+	w.Run(resumption)
+	w.reads(time.Second, unread...)
 }
 
 func TestAFriendThatWasGivenUpWhileSendingBringsBackTheRestAsItReturns(t *testing.T) {

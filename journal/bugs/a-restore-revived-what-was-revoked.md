@@ -86,3 +86,7 @@ A tester found both, and the scripts are their tests.
 
 The copy's own `data/` never ran with either, and 9ca07a8 recorded nothing of what left its folder, so the folders and the friends' logs have the same bytes. A plain copy that ends with those two files gives the same times too. No program of this version has touched the folder.
 To take them gives the thief mail in the first past. No wait ends the doubt, and a question to the owner is what the refusal is: she answers by writing them again.
+
+## Neither pair made a limit
+
+[A second reader](../second-reading-of-the-last-fixes.md#three-limits-that-fell) found the histories of two renewals, and those of an edit by hand, narrower than their bugs. Both stay known issues.

@@ -19,3 +19,5 @@ The browser records the address before any script runs, so the history has all t
 
 A refusal is not right in both. Her link is all that she has, and 9ca07a8's manual says that it opens her mail. It also tells the owner of a router to save her link, "because only the command can make another". Each sign-out would cut them off until somebody reaches a command line.
 Only a second secret that she types would tell the pasts apart. The link would then no longer open her page, and links that are already printed have none. Whoever wants that can have it today: a token or link that is pasted into the page never enters the history.
+
+[Another reader refuted this too](../second-reading-of-the-last-fixes.md#three-limits-that-fell), so it stays a known issue.

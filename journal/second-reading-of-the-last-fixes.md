@@ -1,0 +1,43 @@
+# A second reading of the fixes since 1575b623
+
+A reader (a model) that wrote none of them read each hunk that took a line out of a test, judge, model or script, up to b4c25aae. It changed no product code. Refutations are reasoned.
+
+## Changed tests
+
+| Change | Verdict | Now |
+|---|---|---|
+| A final state got 30 s to come back after a lost disk. | **Weaker.** It could be taken back meanwhile. | It has no time again. Both tests still fail as expected, and pass without their trigger. |
+| `TestNotesHoldUpNoCatchUp` became an expected failure. | **Weaker.** It allowed 30 s for 15, and no longer sent a letter. | Both are back. |
+| Tests of a node that is open without its notes went with that state. | **Weaker** in part. Four cases still apply: the smallest disk, a power cut, a trim, and room that something else has taken. | They are back, and pass. |
+| The rest of `history_test.go` brings its faults during the catch-up. | As strict, with the same seeds. A friend that is off must now return, as promise 8 says. | Unchanged. |
+| `FuzzParts` went. | **Weaker.** Copies in two parts are still read, and no fuzzer had a seed of one. | It is back, for today's reader. |
+| `FuzzOutline`, the seal in two parts | As strict for the code that stays. | Unchanged. |
+| Forgotten keys are now issued by a real authority. | Right, but **no test showed** what a wrong clock can still do. | `TestARestoredAuthorityRevokesForgottenKeysThatFollowedARemedy` is expected to fail. |
+| The register's tests run at a fixed date, before 2025. | **Weaker.** All passed with the date taken out of a renewal's number. | A new test fails with that planted fault. |
+| No free inode | Stricter. The old test passes too. | Unchanged. |
+| The ledger, repeated failures, renewals, hidden lines, `purgeAfterRoot` | As strict or stricter. What is left of each bug is an expected failure. | Unchanged. |
+| Three scripts delete a person's token. | As strict. On real processes, all five cases fail by their verdicts before their own fixes, and hold now (one run each). The old forms stop at `person add`, since the node still has her. Two older scripts that keep her token hold. | Unchanged. |
+| Five cases of scripts, and three seeds, left the expected failures. | The cases hold (one run each). Passing tests have the seeds. | Unchanged. |
+| `questions.test.js` expects one mark where it had two. | As exact. The old test demanded [a guess that can be false](bugs/the-page-marked-an-answer-that-did-not-count.md). | Unchanged. |
+| A node with a limited token may write to its log before any revocation. | That is the cost of numbering tokens. | Unchanged. |
+
+## Three limits that fell
+
+Each stays a known issue.
+
+| Claim | What would tell the pasts apart | What stands |
+|---|---|---|
+| [A signed-out link](bugs/pg2-history-undid-signing-out.md): the history has all that her paper has. | Paper can have more than one address: codes that each work once, or a secret that she types. The entry admits the second, and rejects it for its cost. | Links that are already printed. |
+| [Two renewals](bugs/a-restore-revived-what-was-revoked.md) under a wrong clock cannot be ordered. | The pair needs two restores, and friends that restart with wrong clocks. The limit asked for neither. A friend that stayed on could say how long it has held the older renewal, as it does for mail. | The pair itself. |
+| [An edit by hand](bugs/a-restore-revived-what-was-revoked.md) in an early copy leaves no sign. | The pair needs a copy that renews the files' times. An archive or an image keeps them, and so does the script that was to pin the limit. Its `api.token` is dated after the upgrade, and its key before. | A plain copy, and a forward in settings that were edited for another reason. |
+
+## Promises
+
+`docs/promises.md` was as at 1575b623. Four things are weaker in the product or in other pages.
+
+| Now | Listed as |
+|---|---|
+| `expired` also waits while no friend of the sender can write. | A limit, by the argument for `delivered`. It now names both. |
+| History and pouches slow a catch-up again. | A known issue |
+| A friend that is given up while it sends keeps the rest for 5 minutes or more, and the node then closes again. That mail used to be lost. | It was only in the page on recovery. It is now a known issue: in the simulator, 29 of 40 letters still waited 30 s after the link was quick. |
+| A letter for a person whose record is lost can expire early. The owner used to get it. | Only in the page on people. The failure is true, so promises 2 and 3 hold. |
