@@ -64,10 +64,18 @@ func rollCall(ctx context.Context, c *client.Client, id []string) (client.Alert,
 		return c.Alert(ctx, strings.TrimSpace(id[0]))
 	}
 	alerts, err := c.Alerts(ctx)
-	for _, a := range slices.Backward(alerts) {
-		if len(a.Ask) > 0 && firstAsking(a) == a.ID {
-			return c.Alert(ctx, a.ID)
+	var first, newest string // lists of the roll call that began last
+	for _, a := range alerts {
+		switch {
+		case len(a.Ask) == 0 || firstAsking(a) != a.ID:
+		case a.Corrects == "":
+			first, newest = a.ID, a.ID
+		case a.Corrects == first:
+			newest = a.ID
 		}
+	}
+	if newest != "" {
+		return c.Alert(ctx, newest)
 	}
 	return client.Alert{}, cmp.Or(err, errors.New(`the node has no roll call: start one with "voltmesh send --to-list FILE --ask CHOICES"`))
 }

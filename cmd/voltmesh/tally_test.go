@@ -23,3 +23,18 @@ func TestRollCallsThatReplyToOneThingKeepTheirAnswersApart(t *testing.T) {
 		t.Errorf("the tally is %q", got)
 	}
 }
+
+func TestTheTallyIsOfTheNewestListOfTheRollCallThatBeganLast(t *testing.T) {
+	t.Parallel()
+	office, _ := senderAndHome(t)
+	list := filepath.Join(t.TempDir(), "homes.txt")
+	for _, step := range []struct{ key, name, want string }{
+		{"drill", "ana", "ana"}, {"storm", "ben", "ben"}, {"drill", "cai", "ben"}, {"storm", "dev", "dev"}, {"drill", "eli", "dev"},
+	} {
+		check(t, os.WriteFile(list, []byte(step.name+"\n"), 0o600))
+		office.do("send", "--to-list", list, "are you safe?", "--ask", "Yes,No", "--key", step.key)
+		if got := office.do("tally"); !strings.HasPrefix(got, step.want+"\t") {
+			t.Errorf("after %v the tally is %q", step, got)
+		}
+	}
+}

@@ -59,6 +59,7 @@ type AlertState struct {
 	Inherited  bool   // from an earlier boot, with no catch-up since it began
 	Lost       int    // names that went with a disk, which count as failed
 	RollCall   string // for a question, the id of [Questions.First]
+	Corrects   string // for a question, [Questions.Corrects]
 	Recipients Recipients
 	Repeats    []AlertState // in the answer to a cancel: the alerts that ask it again
 }

@@ -22,3 +22,11 @@ func (all Questions) First(q *Alert) *Alert {
 
 // RollCall is the same for the parts of one: an alert, its corrected lists, and the alerts that ask any of those again.
 func (all Questions) RollCall(q *Alert) string { return all.First(q).Key }
+
+// Corrects returns the id of the oldest alert with q's key, unless that is q.
+func (all Questions) Corrects(q *Alert) string {
+	if i := slices.IndexFunc(all, func(other Alert) bool { return other.Key == q.Key }); i >= 0 && all[i].ID != q.ID {
+		return all[i].ID
+	}
+	return ""
+}

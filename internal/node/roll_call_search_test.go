@@ -113,9 +113,7 @@ func (d *drill) correct(a *drillAlert) {
 	}
 	if corrected, accepted := d.start(a.offer, names); accepted {
 		d.cancel(a.ID)
-		if a.Alert = corrected; a.first == a { // "voltmesh tally" now shows that one
-			d.latest = a.Key
-		}
+		a.Alert = corrected
 	}
 }
 

@@ -24,7 +24,7 @@ func (s *Sender) units() (units []unit, latestCall int) {
 		if _, begun := calls[call]; !begun {
 			calls[call], units = len(units), append(units, nil)
 		}
-		if units[calls[call]] = append(units[calls[call]], a); questions.First(&a.Alert).ID == a.ID {
+		if units[calls[call]] = append(units[calls[call]], a); questions.First(&a.Alert).ID == a.ID && questions.Corrects(&a.Alert) == "" {
 			latestCall = calls[call]
 		}
 	}

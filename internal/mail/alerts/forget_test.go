@@ -106,3 +106,25 @@ func TestTheLatestRollCallOutlastsEveryEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectionDoesNotMakeARollCallTheLatest(t *testing.T) {
+	s, correction := newScript(t), alertTo("drill", 1)
+	s.ask("drill", "drill", "", time.Hour)
+	s.ask("real", "safe?", "", time.Minute)
+	correction.ID, correction.Ask = "correction", []string{"Yes", "No"}
+	s.starts(correction)
+	s.Wait(2 * time.Minute)
+	if s.crowdOut(); s.alerts.find("real") == nil {
+		t.Error("the latest is forgotten before the drill")
+	}
+}
+
+// crowdOut has the alerts forgotten that nothing needs.
+func (s *script) crowdOut() {
+	s.Wait(followedFor)
+	for i := range newestAlerts + 1 {
+		other := alertTo(fmt.Sprint(i), 0)
+		other.Names[0] = "elsewhere"
+		s.starts(other)
+	}
+}

@@ -76,7 +76,8 @@ func (s *Sender) alertState(now time.Duration, a *alert, whole bool) (mail.Alert
 	state := mail.AlertState{Alert: a.Alert, Left: a.due - s.log.Clock(now), Cancelled: s.noted(now, a, a.cancelled), Counts: a.lost(), Lost: a.size - len(a.byID)}
 	state.Inherited = !s.log.Fresh(a.number) && a.number.Term == s.log.Term()
 	if len(a.Ask) > 0 {
-		state.RollCall = s.Questions().First(&a.Alert).ID
+		questions := s.Questions()
+		state.RollCall, state.Corrects = questions.First(&a.Alert).ID, questions.Corrects(&a.Alert)
 	}
 	view := view{sender: s.name}
 	for r := range a.recipients {
