@@ -158,7 +158,7 @@ func (s *Sender) recipientState(now time.Duration, r recipient) (outcome mail.Ou
 	case m != nil && s.log.Reached(maillog.Durable, m.Number()):
 		// The alert's end has not touched a letter that had its outcome by then. But none is pending past the deadline.
 		untouched := verdict != 0 && s.log.Clock(now) < a.due && (a.ended.None() || settledAt.Less(s.log.Key(a.ended)))
-		if outcome, err = s.door.State(now, m); err != nil || outcome.State != mail.Pending || untouched {
+		if outcome, err = s.door.State(now, m); err != nil || outcome.State != mail.Pending || untouched || s.cancelling(now, a, m) {
 			return outcome, err
 		}
 	}
@@ -167,6 +167,15 @@ func (s *Sender) recipientState(now time.Duration, r recipient) (outcome mail.Ou
 	}
 	outcome.State, outcome.Reason = mail.Failed, mail.Unconfirmed
 	return outcome, nil
+}
+
+// cancelling reports whether a letter ends with an alert's cancel in this boot, so that its own state will soon say so.
+// One that another alert has kept going has been shown as failed in this one already.
+func (s *Sender) cancelling(now time.Duration, a *alert, m *outbox.Letter) bool {
+	outlasts := func(r recipient) bool {
+		return r.of.Key == a.Key && (r.of.ended.None() || s.log.Key(a.ended).Less(s.log.Key(r.of.ended)))
+	}
+	return !a.ended.None() && s.log.Fresh(a.ended) && s.log.Clock(now) < a.due && !m.Pending() && !slices.ContainsFunc(s.named(m.To()), outlasts)
 }
 
 // written is the state that a recipient has once all the records so far are Confirmed.
