@@ -26,7 +26,8 @@ func TestRollCallsThatReplyToOneThingKeepTheirAnswersApart(t *testing.T) {
 
 func TestTheTallyIsOfTheNewestListOfTheRollCallThatBeganLast(t *testing.T) {
 	t.Parallel()
-	office, _ := senderAndHome(t)
+	office, home := senderAndHome(t)
+	home.start()
 	list := filepath.Join(t.TempDir(), "homes.txt")
 	for _, step := range []struct{ key, name, want string }{
 		{"drill", "ana", "ana"}, {"storm", "ben", "ben"}, {"drill", "cai", "ben"}, {"storm", "dev", "dev"}, {"drill", "eli", "dev"},

@@ -16,6 +16,27 @@ func TestAnOldLossLetsNoCorrectedListSkipAName(t *testing.T) {
 	w.clinicGoesOff()
 	w.startAlert(urgentAlert("flood", 1))
 	w.cancelAlert("flood")
+	refusesCorrection(t, w)
+}
+
+func TestAWholeCatchUpLetsNoCorrectedListSkipAName(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.clinicGoesOff()
+	w.startAlert(urgentAlert("flood", 1))
+	w.cancelAlert("flood")
+	w.lose("home", w.Wipe)
+	refusesCorrection(t, w)
+}
+
+func TestALostAlertCanBeStartedAgainThoughItsLetterHasFailed(t *testing.T) {
+	t.Parallel()
+	w, a := alertLostWithoutItsLetters(t)
+	w.Run(a.Deadline)
+	w.startAlert(a)
+}
+
+func refusesCorrection(t *testing.T, w *towns) {
 	right := urgentAlert("flood", 0)
 	right.ID = "right"
 	var answer error

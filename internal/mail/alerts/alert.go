@@ -146,8 +146,10 @@ type alert struct {
 func (a *alert) offer(to identity.Name) *mail.Offer { return a.Offer(to) }
 
 // keyOf is that of a recipient's letter. It stands for the body too.
-func (s *Sender) keyOf(r recipient) letter.Key {
-	offer := r.of.offer(r.name())
+func (s *Sender) keyOf(r recipient) letter.Key { return s.keyTo(&r.of.Alert, r.name()) }
+
+func (s *Sender) keyTo(a *mail.Alert, name identity.Name) letter.Key {
+	offer := a.Offer(name)
 	offer.Body = nil
 	return s.door.Tag(offer).Key()
 }
@@ -204,6 +206,10 @@ func (s *Sender) acceptAlert(now time.Duration, d *draft) {
 	request, done := d.request, d.answer
 	a := s.findSame(request)
 	repeat := a.needsNoNames()
+	if repeat && s.cannotReturnTo(a) {
+		done(mail.AlertState{}, errHasFailed)
+		return
+	}
 	if !repeat {
 		accepted := d.calledAt
 		if a != nil { // it has lost names with a disk, and is written anew on its own terms

@@ -106,3 +106,25 @@ func TestAListKeepsItsPlaceThroughTwoCorrectionsAndManyLaterAlerts(t *testing.T)
 		t.Error("the all-clear comes first")
 	}
 }
+
+func TestAForgottenAlertsFailedLetterRefusesAChangedListButNoRepeat(t *testing.T) {
+	s, first := newScript(t), alertTo("first", 3)
+	s.starts(first)
+	s.cancelAlert("first")
+	s.crowdOut()
+	if err := s.startAlert(withoutLastName(first)); err != errHasFailed || s.alerts.find("first") != nil {
+		t.Error(err)
+	}
+	s.starts(first)
+}
+
+func TestAListCannotBeCorrectedBackToACancelledOne(t *testing.T) {
+	s, first := newScript(t), alertTo("first", 3)
+	s.starts(first)
+	s.starts(withoutLastName(first))
+	s.starts(first)
+	s.cancelAlert("first")
+	if err := s.startAlert(first); err != errHasFailed {
+		t.Error(err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/outbox"
 )
@@ -56,12 +57,40 @@ func (s *Sender) mayShare(request *mail.Alert) error {
 			if request.KeyWith != nil && a.FromPerson == request.FromPerson && bytes.Equal(a.Body, request.Body) && request.KeyWith(a.Fields) == a.Key {
 				return errOtherFields
 			}
-		case !a.cancelled.None() && s.MayLackAlerts() && a.number.Term != s.log.Term(): // the request may repeat one that was lost since, and shared those letters
+		case !a.cancelled.None() && s.mayLackSince(a.number): // the request may repeat one that was lost since, and shared those letters
 		case !a.ended.None() && slices.ContainsFunc(request.Names, failed):
 			return errHasFailed
 		}
 	}
+	if s.sharesForgotten(request) {
+		return errHasFailed
+	}
 	return nil
+}
+
+// mayLackSince reports whether an alert may have been lost in a record's term, or later.
+func (s *Sender) mayLackSince(record mark.Mark) bool {
+	return s.MayLackAlerts() && record.Term < s.log.Past.Blind()
+}
+
+// sharesForgotten reports whether a changed list would take over a failed letter that has outlived its alert.
+func (s *Sender) sharesForgotten(request *mail.Alert) bool {
+	others := s.sharing(&alert{Alert: *request})
+	if request.NewKey || len(others) == 0 && slices.ContainsFunc(s.traces, func(t trace) bool { return t.ID == request.ID }) {
+		return false
+	}
+	return slices.ContainsFunc(request.Names, func(name identity.Name) bool {
+		m := s.door.Find(s.keyTo(request, name))
+		verdict, _ := m.Outcome()
+		return m != nil && !m.Pending() && verdict != letter.Taken && !s.mayLackSince(m.Number()) &&
+			!slices.ContainsFunc(others, func(a *alert) bool { return !a.lacks(name) })
+	})
+}
+
+// cannotReturnTo reports whether an alert has been corrected and has ended, and has failed for a name.
+// Its list would only find it again, and the correction would then be cancelled with nothing in its place.
+func (s *Sender) cannotReturnTo(a *alert) bool {
+	return s.heirs(a) != nil && a.has(func(r recipient) bool { return s.written(r) == mail.Failed })
 }
 
 // heirs returns the alerts that go on for one that has ended: those with its key that began between its start and its end,
