@@ -30,13 +30,12 @@ office.cli("cancel", first)
 if CASE == "back":
     names = ["home", "other"] + ["third"] * CONTROL
 elif CASE in ("disk", "blind"):
-    office.kill()
-    if CASE == "blind":
-        friend.kill()
-        up(friend)
+    down = [office, friend] if CASE == "blind" else [office]
+    for node in down:
+        node.kill()
     if not CONTROL:
         shutil.rmtree(office.dir / "data")
-    up(office)
+    up(*down)
 else:
     time.sleep(32)
     for i in range(5 if CONTROL else 16):
