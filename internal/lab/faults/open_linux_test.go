@@ -25,6 +25,9 @@ var open = map[string][]string{
 	"The page's history and carried mail slow a catch-up": {
 		"carried_pouches_hold_up_a_catch_up",
 	},
+	"A corrected list can skip a name after its sender's lost disk": {
+		"accepted_correction_never_reaches_a_name:blind",
+	},
 	"Freed mail can slow a catch-up": {
 		"history_holds_up_a_catch_up",
 	},

@@ -30,12 +30,13 @@ office.cli("cancel", first)
 if CASE == "back":
     names = ["home", "other"] + ["third"] * CONTROL
 elif CASE in ("disk", "blind"):
-    down = [office, friend] if CASE == "blind" else [office]
-    for node in down:
-        node.kill()
+    office.kill()
+    if CASE == "blind":
+        friend.kill()
+        friend.start()
     if not CONTROL:
         shutil.rmtree(office.dir / "data")
-    up(*down)
+    up(office)
 else:
     time.sleep(32)
     for i in range(5 if CONTROL else 16):
