@@ -125,6 +125,8 @@ type alert struct {
 	forgotten                bool
 	restPassedOn             bool // it is closed, and no heir has ended since
 
+	notes []maillog.Remnant // of its end, until the log is open
+
 	// See window.go.
 	roster   *roster
 	slots    map[int]slot // by index

@@ -197,6 +197,10 @@ func (s *Sender) Replay(record maillog.Record) {
 		a = &alert{number: number}
 		s.byMark[number] = a
 	}
+	note := maillog.Remnant{Mark: record.Mark, Of: number, Size: len(record.Data)}
+	if kind != kindAlert && kind != kindAlertProlonged && !a.forgotten { // a time cannot be carried as it is
+		a.notes = append(a.notes, note)
+	}
 	switch kind {
 	case kindAlert:
 		a.read(r)
@@ -221,7 +225,7 @@ func (s *Sender) Replay(record maillog.Record) {
 			}
 		}
 	case kindAlertForgotten:
-		a.forgotten = true
+		a.forgotten, a.notes = true, []maillog.Remnant{note}
 	case kindAlertProlonged:
 		a.prolonged = max(a.prolonged, wire.Millis(r)-record.Home.Skew())
 		a.madeUrgent = a.madeUrgent || r.Len() > 0 && r.Bool()
@@ -252,7 +256,8 @@ func (s *Sender) Open(now time.Duration) {
 	all := slices.SortedFunc(maps.Values(s.byMark), func(a, b *alert) int { return s.log.Key(a.number).Compare(s.log.Key(b.number)) })
 	parts := s.parts
 	s.byMark, s.parts = map[mark.Mark]*alert{}, map[mark.Mark]*part{}
-	all = slices.DeleteFunc(all, func(a *alert) bool { return a.forgotten || a.size == 0 })
+	s.keepRemnants(all, parts)
+	all = slices.DeleteFunc(all, (*alert).gone)
 	for at, a := range all {
 		a.parts, a.eras = make([]*part, len(a.records)), map[int]mark.Term{}
 		for i, number := range a.records {
@@ -289,6 +294,28 @@ func (s *Sender) Open(now time.Duration) {
 		s.stopExpired(now, a)
 	}
 	s.findOvertaken()
+}
+
+// gone is for an alert that was replayed.
+func (a *alert) gone() bool { return a.forgotten || a.size == 0 }
+
+// keepRemnants keeps the ends and the names that have no alert.
+func (s *Sender) keepRemnants(all []*alert, parts map[mark.Mark]*part) {
+	var remnants []maillog.Remnant
+	parts = maps.Clone(parts)
+	for _, a := range all {
+		for _, number := range a.records {
+			delete(parts, number)
+		}
+		if a.gone() {
+			remnants = append(remnants, a.notes...)
+		}
+		a.notes = nil
+	}
+	for number, p := range parts {
+		remnants = append(remnants, maillog.Remnant{Mark: number, Of: number, Size: 1 + len(p.text) + len(p.entries)*namesCost})
+	}
+	s.log.KeepRemnants(remnants)
 }
 
 // dropAlertTwin is for an alert that was accepted again while a fork or a lost tail hid it. The earlier has its place in the

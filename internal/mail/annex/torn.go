@@ -17,7 +17,7 @@ type torn struct {
 func (a *Annex) keepTorn(key mail.NoteKey, pieces []piece) {
 	pieces = slices.DeleteFunc(pieces, func(p piece) bool {
 		at := a.log.Key(p.mark)
-		return p.mark.Term >= a.log.Era() || at.Less(a.dropped[key]) || a.log.PurgedAfter(at)
+		return !a.log.MayTurnUp(p.mark) || at.Less(a.dropped[key]) || a.log.PurgedAfter(at)
 	})
 	if len(pieces) == 0 {
 		return

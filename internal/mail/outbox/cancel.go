@@ -16,6 +16,8 @@ import (
 type cancels struct {
 	letters []*message
 	last    mark.Mark // of the records that have followed
+
+	replayed []maillog.Remnant // until the outbox is open
 }
 
 // Cancel moves a letter's deadline to now. It calls done once, perhaps at once.
