@@ -48,3 +48,5 @@ One case looked like a cursor that skips: Ana's reader missed letters that her p
 ## With the fix
 
 The first storm fell from 48,214 breaches to 1,723, and 26002 from 11,870 to 1,287. Neither had mail in wrong hands. The second still had 71 such showings, and 61 letters in two inboxes. In the cases read, a restore had taken the token of a person whose record was lost, or only an older record of a name had come back.
+
+That fix [was undone](bugs/a-lost-record-gave-a-persons-mail-to-the-owner.md), as it lost mail.

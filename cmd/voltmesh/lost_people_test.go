@@ -27,7 +27,7 @@ func loseAllDisks(members ...*member) {
 }
 
 func TestAPersonKeepsHerMailWhenTheListOfPeopleIsLost(t *testing.T) {
-	t.Parallel()
+	knownissue.Expect(t, "A lost person's mail can go to the node's owner")
 	members, ctx := line(t, 3), t.Context()
 	home, between, shelter := members[0], members[1], members[2]
 	shelter.do("person", "add", "ana")

@@ -12,10 +12,8 @@ import (
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/people"
 	"harborline.example/voltmesh/internal/apps/readers"
-	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mail/mailbox"
 )
 
 // residents is what a boot keeps for the node's people.
@@ -92,31 +90,7 @@ func (d *daemon) RemovePerson(name identity.Name) error {
 	if err != nil {
 		return err
 	}
-	d.dropTokensOfLeft() // she is shut out all the same
 	return d.people.shelf.Erase(hers.Tray)
-}
-
-var _ mailbox.Landlord = host{}
-
-func (h host) Tenants() []mail.Tenant { return h.d.passes.tokens.Load().Tenants }
-
-// dropTokensOfLeft sees to it that no token brings a removed person back if the log is lost.
-func (d *daemon) dropTokensOfLeft() (failures error) {
-	for _, token := range d.passes.tokens.Load().Tokens {
-		if !token.Tray.Personal() {
-			continue
-		}
-		var removed bool
-		err := d.read(func(now time.Duration) (err error) {
-			removed, err = d.node.People().Removed(now, token.Label, token.Tray)
-			return err
-		})
-		if removed {
-			err = folder.ForgetPerson(d.options.Dir, token)
-		}
-		failures = errors.Join(failures, err)
-	}
-	return failures
 }
 
 func (d desk) remove(now time.Duration, done func(error)) {
@@ -177,14 +151,14 @@ func (d *daemon) inEachTerm(ctx context.Context, job func() error) {
 	}
 }
 
-// eraseLeft erases the conversations and tokens of those who have been removed.
+// eraseLeft erases the conversations of those who have been removed.
 func (d *daemon) eraseLeft() error {
 	var left []mail.Tray
 	err := d.read(func(now time.Duration) (err error) { left, err = d.node.People().Left(now); return err })
 	for _, tray := range left {
 		err = errors.Join(err, d.people.shelf.Erase(tray))
 	}
-	return errors.Join(err, d.dropTokensOfLeft())
+	return err
 }
 
 // tellOfStrays has the senders of mail for nobody told, until ctx ends.

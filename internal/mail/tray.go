@@ -36,14 +36,7 @@ func (t Tray) Has(put Tray) bool { return t == put || t == OwnTray && put == Mar
 type Person struct {
 	Name      string
 	Tray      Tray
-	Successor bool // another had the name before, or may have
-}
-
-// A Tenant is a person as her token shows her.
-type Tenant struct {
-	Name string
-	Tray Tray
-	By   time.Duration // a time of day at which she had the name, or 0
+	Successor bool // another had the name before
 }
 
 // Errors about people.

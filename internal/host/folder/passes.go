@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline.example/voltmesh/internal/access"
-	"harborline.example/voltmesh/internal/mail"
 )
 
 // Register is the file of a node's [access.Register].
@@ -25,7 +24,6 @@ func Register(dir string) Small { return Small{filepath.Join(dir, "revocations")
 // TokenFiles is one reading of the limited tokens and those of people.
 type TokenFiles struct {
 	Tokens  []access.Token
-	Tenants []mail.Tenant
 	Damage  error // of the files that hold no token
 	Failure error // of the disk, so there may be more
 
@@ -40,9 +38,7 @@ func ReadTokens(dir string) (f TokenFiles) {
 		for _, label := range labelsAmong(entries, prefix) {
 			switch token, err := readTokenFile(dir, prefix, label); {
 			case err == nil:
-				if f.Tokens = append(f.Tokens, token); prefix == personPrefix {
-					f.Tenants = append(f.Tenants, tenantOf(dir, token))
-				}
+				f.Tokens = append(f.Tokens, token)
 				continue
 			case Unreadable(err):
 				f.Failure = err

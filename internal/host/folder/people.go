@@ -7,12 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // A person's token has a file like any other. It names her tray, so an old copy opens nothing of a later person with her name.
@@ -28,14 +26,6 @@ func parseTray(text string) (mail.Tray, error) {
 		return 0, errors.New("the value must be the id of a person")
 	}
 	return mail.Tray(tray), nil
-}
-
-func tenantOf(dir string, token access.Token) mail.Tenant {
-	t := mail.Tenant{Name: token.Label, Tray: token.Tray}
-	if file, err := os.Stat(pathOf(dir, token)); err == nil && wire.Plausible(file.ModTime()) {
-		t.By = time.Duration(file.ModTime().UnixNano())
-	}
-	return t
 }
 
 // SetPersonToken gives a person a token in place of any that she had, and returns its secret. Her old one goes even if the
@@ -57,14 +47,6 @@ func RevokePersonToken(dir string, name identity.Name) error {
 		return err
 	}
 	return SyncDir(dir)
-}
-
-// ForgetPerson removes the file of a token whose person has left, unless that has another by now.
-func ForgetPerson(dir string, token access.Token) error {
-	return editing(dir, func() error {
-		DropToken(dir, token)
-		return SyncDir(dir)
-	})
 }
 
 // A Tray is the id of a person.

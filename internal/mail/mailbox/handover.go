@@ -25,8 +25,6 @@ func (p People) trayOf(now time.Duration, name string, age time.Duration, postma
 		if after, sure := p.writtenAfter(now, t.passing, age, postmark); !after || !sure {
 			return mail.OwnTray, sure
 		}
-	} else if t.Successor && !p.surelyAfter(now, t.date, age, postmark) { // she is unlisted
-		return mail.OwnTray, false
 	}
 	return t.Tray, true
 }

@@ -82,7 +82,6 @@ func (b *Box) open(now time.Duration) {
 		b.desk, b.archive, b.inbox.Archive, b.outbox.Origins = l.archive, l.archive, l.archive, l.archive.Origins()
 	}
 	b.annex.Open()
-	b.unlisted = b.People().unlisted(now)
 	b.inbox.Open(now)
 	b.People().adoptStrays(now)
 	b.passedOnAt = b.People().lastPassedOn(now)

@@ -60,11 +60,8 @@ func readTenancy(note mail.Note) (t tenancy) {
 // under returns the tenancy that has a name's key. That may be none, or another name's.
 func (p People) under(now time.Duration, name string) (tenancy, error) {
 	notes, err := p.box.PinnedNotes(now, mail.PeopleNotes.Of(name))
-	if err != nil {
-		return tenancy{}, err
-	}
 	if len(notes) == 0 {
-		return p.box.unlisted[mail.PeopleNotes.Of(name)], nil
+		return tenancy{}, err
 	}
 	return readTenancy(notes[0]), nil
 }
@@ -86,11 +83,6 @@ func (p People) All(now time.Duration) (all []mail.Person, _ error) {
 			all = append(all, t.Person)
 		}
 	}
-	for key, t := range p.box.unlisted {
-		if written, err := p.box.PinnedNotes(now, key); err == nil && len(written) == 0 {
-			all = append(all, t.Person)
-		}
-	}
 	slices.SortFunc(all, func(a, b mail.Person) int { return cmp.Compare(a.Name, b.Name) })
 	return all, err
 }
@@ -104,14 +96,6 @@ func (p People) Left(now time.Duration) (trays []mail.Tray, _ error) {
 	return trays, err
 }
 
-// Removed reports whether one who has had a name is known to have left. 9ca07a8 noted only that somebody had.
-func (p People) Removed(now time.Duration, name string, tray mail.Tray) (bool, error) {
-	t, err := p.under(now, name)
-	return t.Name == name && t.Tray != tray && (slices.Contains(t.left, tray) || len(t.left) == 0 && t.followsRemoval()), err
-}
-
-func (t tenancy) followsRemoval() bool { return t.since > 0 || !t.Tray.Personal() }
-
 // lastPassedOn is the latest start of a tenancy that followed another, or 0.
 func (p People) lastPassedOn(now time.Duration) (at time.Duration) {
 	notes, _ := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
@@ -121,13 +105,21 @@ func (p People) lastPassedOn(now time.Duration) (at time.Duration) {
 	return at
 }
 
-// adoptStrays gives the node's owner the mail of those whom the node does not have.
+// adoptStrays gives the node's owner the mail of those whom the log does not list. It erases that of those who were removed,
+// which a friend may have brought back since.
 func (p People) adoptStrays(now time.Duration) {
 	all, err := p.All(now)
 	if err != nil {
 		return
 	}
 	listed := map[mail.Tray]bool{mail.PorterTray: true}
+	left, _ := p.Left(now)
+	for _, tray := range left {
+		if hers := p.box.inbox.Entries(tray); len(hers) > 0 {
+			listed[tray] = true // if the log takes no write, until the next start
+			p.box.inbox.Free(now, hers, func(error) {})
+		}
+	}
 	for _, person := range all {
 		listed[person.Tray] = true
 	}
@@ -180,7 +172,7 @@ func (p People) Remove(now time.Duration, person mail.Person, drop []mail.NoteKe
 // purgeOldRemovals does what 9ca07a8 left undone. Any later release has had the log purged at the removal.
 func (p People) purgeOldRemovals(now time.Duration) {
 	notes, _ := p.box.PinnedNotes(now, p.box.PinnedKeys(mail.PeopleNotes)...)
-	if !p.box.log.Purged() && slices.ContainsFunc(notes, func(note mail.Note) bool { return readTenancy(note).followsRemoval() }) {
+	if !p.box.log.Purged() && slices.ContainsFunc(notes, func(note mail.Note) bool { t := readTenancy(note); return t.Successor || !t.Tray.Personal() }) {
 		p.box.log.Purge(now)
 	}
 }

@@ -133,3 +133,21 @@ func waitingForRoom(t *testing.T) (*rig, []byte, mail.Tray) {
 	}
 	return r, text, bo.Tray
 }
+
+// A friend that was given up can bring her mail back after the removal.
+func TestMailThatOutlastsAPersonsRemovalGoesToNobody(t *testing.T) {
+	r, ana, text := newRig(t), mail.Person{Name: "ana", Tray: 1 << 20}, []byte("your test was positive")
+	r.own.box.People().Add(r.now, ana, func(error) {})
+	r.run(time.Second)
+	r.pal.box.Send(r.now, mail.Offer{To: "own", Fields: mail.Fields{Person: ana.Name}, Body: text, Deadline: time.Hour}, func(mail.Accepted, error) {})
+	r.run(time.Second)
+	r.own.box.Purge(r.now, func(error) {})
+	r.own.box.ChangeNotes(r.now, nil, tenancy{Person: mail.Person{Name: ana.Name}, left: []mail.Tray{ana.Tray}}.note(), func(error) {})
+	if r.run(time.Minute); !r.own.diskHas(text) {
+		t.Fatal("the log lacks it")
+	}
+	r.own.boot(r.own.Clone(), disk.Origin{})
+	if r.run(time.Minute); r.unread() > 0 || r.own.diskHas(text) {
+		t.Errorf("%d are unread, and the log has it: %v", r.unread(), r.own.diskHas(text))
+	}
+}

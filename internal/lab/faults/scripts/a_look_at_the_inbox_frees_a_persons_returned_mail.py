@@ -30,7 +30,6 @@ home.kill()
 shelter.kill()
 for entry in (shelter.dir / "data").iterdir():
     shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
-(shelter.dir / "person-ana.toml").unlink()  # as after a restore, or the node would keep her
 shelter.start()
 need(until(30, lambda: run(shelter, "friend", "give-up", "home", "--yes")[0] == 0), "the friend is given up")
 need(until(30, lambda: shelter.call("/v1/inbox")[0] == 200), "the mail opens")

@@ -45,7 +45,6 @@ read()
 time.sleep(2)
 home.kill()
 wipe(shelter)
-(shelter.dir / "person-ana.toml").unlink()  # as after a restore, or the node would keep her
 shelter.start()
 need(until(30, lambda: run(shelter, "friend", "give-up", "home", "--yes")[0] == 0), "the friend is given up")
 need(until(30, read), "the mail opens")

@@ -26,8 +26,6 @@ deliver(home, "shelter", [b"for the desk"])
 time.sleep(2)
 home.kill()
 wipe(shelter)
-if not CONTROL:
-    (shelter.dir / "person-ana.toml").unlink()  # as after a restore, or the node would keep her
 shelter.start()
 need(until(30, lambda: run(shelter, "friend", "give-up", "home", "--yes")[0] == 0), "the friend is given up")
 need(until(30, lambda: shelter.call("/v1/inbox")[0] == 200), "the mail opens")
