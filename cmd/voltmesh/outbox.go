@@ -46,11 +46,14 @@ func outboxCommand() *cobra.Command {
 			}
 			cursor = page.Cursor
 		}
-		writers, err := peopleWhoseMailWaits(ctx, c)
+		writers, alerts, err := unlistedMail(ctx, c)
+		if len(alerts) > 0 {
+			note("Keep this node on, as these alerts have unsent names: %s.", strings.Join(alerts, ", "))
+		}
 		switch {
 		case len(writers) > 0:
 			note(`Mail of these people is waiting: %s. See "voltmesh outbox --person NAME".`, strings.Join(writers, ", "))
-		case len(rows) == 1 && !asJSON && err == nil:
+		case len(rows) == 1 && len(alerts) == 0 && !asJSON && err == nil:
 			note("Nothing is waiting.")
 		}
 		if len(rows) > 1 {
@@ -62,11 +65,17 @@ func outboxCommand() *cobra.Command {
 	return cmd
 }
 
-// peopleWhoseMailWaits is for the owner, whose outbox leaves that mail out, and who may be about to switch the node off.
-func peopleWhoseMailWaits(ctx context.Context, c *client.Client) (names []string, _ error) {
-	me, err := c.Me(ctx)
-	if refusal, is := errors.AsType[*client.Error](err); is && refusal.Code == "no_such_call" || me.Person.Name != "" {
-		return nil, nil // 891f273 has no people
+// unlistedMail returns the people whose mail waits, and the alerts with unsent names. It is for the owner, who may be
+// about to switch the node off.
+func unlistedMail(ctx context.Context, c *client.Client) (names, ids []string, _ error) {
+	if me, _ := c.Me(ctx); me.Person.Name != "" {
+		return nil, nil, nil
+	}
+	alerts, alertsErr := patiently(false, func() ([]client.Alert, error) { return c.Alerts(ctx) })
+	for _, a := range alerts {
+		if a.Unsent > 0 {
+			ids = append(ids, a.ID)
+		}
 	}
 	people, err := c.People(ctx)
 	for _, p := range people {
@@ -74,7 +83,15 @@ func peopleWhoseMailWaits(ctx context.Context, c *client.Client) (names []string
 			names = append(names, p.Name)
 		}
 	}
-	return names, err
+	return names, ids, cmp.Or(unlessTooOld(err), unlessTooOld(alertsErr))
+}
+
+// unlessTooOld is for a call that earlier releases lack.
+func unlessTooOld(err error) error {
+	if refusal, is := errors.AsType[*client.Error](err); is && refusal.Code == "no_such_call" {
+		return nil
+	}
+	return err
 }
 
 // age writes seconds in the largest unit of which there are two.

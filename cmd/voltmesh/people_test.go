@@ -332,6 +332,15 @@ func TestTheOwnersOutboxSaysThatPeoplesMailWaits(t *testing.T) {
 	if listed, said, err := shelter.try("", "outbox"); err != nil || listed != "" || strings.Contains(said, "Nothing") || !strings.Contains(said, ": ana.") {
 		t.Errorf("the owner gets %q and %q, %v", listed, said, err)
 	}
+	var names strings.Builder
+	for i := range 9000 {
+		fmt.Fprintln(&names, fmt.Sprint("away-", i))
+	}
+	alert, err := shelter.api.StartAlert(t.Context(), names.String(), []byte("flood"), client.SendOptions{})
+	check(t, err)
+	if _, said, err := shelter.try("", "outbox"); err != nil || !strings.Contains(said, alert.ID) {
+		t.Errorf("with an alert's unsent names, the owner gets %q, %v", said, err)
+	}
 	if _, said, err := shelter.try("", "outbox", "--person", "bob"); err != nil || !strings.Contains(said, "Nothing is waiting") {
 		t.Errorf("for bob it says %q, %v", said, err)
 	}

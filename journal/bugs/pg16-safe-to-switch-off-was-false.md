@@ -17,3 +17,9 @@
 **Cost.** A person's page never says "Safe", nor the owner's while a person's mail is unsettled, even if that is carried. One more call for each refresh while mail has couriers.
 
 **Test.** `couriers.test.js`, where the unsent name is mocked. The 4,096 rows have no test.
+
+## The command left out unsent names too
+
+**Found by** reading. `voltmesh outbox` now names the alerts that have some, and says to keep the node on.
+
+**Test.** `TestTheOwnersOutboxSaysThatPeoplesMailWaits`.
