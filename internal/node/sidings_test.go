@@ -376,3 +376,31 @@ func TestFullPeopleAtOneNameLeaveRoomForOtherNames(t *testing.T) {
 	}
 	w.accept(labelled("h1", "b", 0))
 }
+
+func listsAFullPersonsFailureOnce(t *testing.T, restarts bool) {
+	w, offer := withAFullPerson(t, 1), forPerson("ana", "a", 0)
+	offer.Deadline = 2 * time.Minute
+	id := w.accept(offer).ID
+	w.Run(resumption)
+	w.Kill("h1")
+	w.Kill("h2")
+	w.become(2*time.Minute, "unconfirmed", id)
+	before, cursor, _ := w.Node("home").Outcomes(w.Now(), "", 10)
+	w.restart("home", w.Wipe, func(identity.Name) { w.Start("h1"); w.Start("h2") })
+	w.opens("home")
+	if w.become(resumption, "expired", id); restarts {
+		w.lose("home")
+		w.Run(resumption)
+	}
+	after, _, err := w.Node("home").Outcomes(w.Now(), cursor, 10)
+	if len(before) != 1 || len(after) != 1 || after[0].Reason != mail.Expired {
+		t.Error(before, after, err)
+	}
+}
+
+func TestAFullPersonsFailureIsListedOnce(t *testing.T) { listsAFullPersonsFailureOnce(t, false) }
+
+func TestAFullPersonsFailureIsListedOnceAfterAFurtherRestart(t *testing.T) {
+	knownissue.Expect(t, "A failure can be listed twice")
+	listsAFullPersonsFailureOnce(t, true)
+}

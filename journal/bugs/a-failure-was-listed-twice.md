@@ -18,3 +18,15 @@ A name is a hash of the letter's number and rests on no deadline. So it hides on
 
 **Tests.** `TestAFailureWhoseCopyIsOnItsWayIsListedOnce` now passes, and also checks that unread failures are still listed. `TestManyFailuresWhoseCopiesAreOnTheirWayAreListedOnce` is expected to fail.
 On real processes, with the friend off at the deadline, a reader got `unconfirmed` twice before the fix and once after it.
+
+## A letter that waited for a full person
+
+**Found by** a tester, with `failure_for_a_full_person_is_listed_twice`. Such a letter gets a new number as it lapses, and another after the lost disk.
+
+**Fix.** The cursor names its first number too. The ledger has no field for that, so the outbox remembers up to 1,024 in memory.
+
+**Weighed.** The id needs no memory, but would hide the failure of a later letter with the same key.
+
+**Left.** Such a letter takes two of the 32 names. It is still listed twice if it settles, and the sender restarts or forgets that number before the reader asks.
+
+**Tests.** `TestAFullPersonsFailureIsListedOnce`, and the one after it, which is expected to fail.

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -159,7 +160,7 @@ func (o *Outbox) Outcomes(c *feed.Cursor, lapsed *feed.Names, limit int) (list [
 		} else if m.lapse != nil { // it may have been written after the outcome, and comes before it
 			lapse, key = !c[lapses].Passed(o.log, &m.lapse.Item), m.lapse.Key
 		}
-		if lapse = lapse && !lapsed.Has(o.nameOf(m)); lapse {
+		if lapse = lapse && !slices.ContainsFunc(o.namesOf(m), lapsed.Has); lapse {
 			list = append(list, o.outcome(m, lapses))
 		}
 		if series == finals && plain(m.verdict) != abandoned {
@@ -170,7 +171,9 @@ func (o *Outbox) Outcomes(c *feed.Cursor, lapsed *feed.Names, limit int) (list [
 			return false
 		}
 		if lapse && !o.log.Copier.HasCopy(key) {
-			lapsed.Add(o.nameOf(m))
+			for _, name := range o.namesOf(m) {
+				lapsed.Add(name)
+			}
 		}
 		listed = *c
 		return len(list) < limit
@@ -181,9 +184,12 @@ func (o *Outbox) Outcomes(c *feed.Cursor, lapsed *feed.Names, limit int) (list [
 	return list, nil
 }
 
-// nameOf goes by the number, as a later letter can have the same id.
-func (o *Outbox) nameOf(m *message) feed.Name {
-	return feed.NameOf(o.log, string(m.number.Append(nil, none)))
+// namesOf goes by numbers, as a later letter can have the same id. A lost disk can undo all but a letter's first.
+func (o *Outbox) namesOf(m *message) (names []feed.Name) {
+	for _, number := range slices.Compact([]mark.Mark{cmp.Or(o.firstNumbers[m.number], o.placeOf(m)), m.number}) {
+		names = append(names, feed.NameOf(o.log, string(number.Append(nil, none))))
+	}
+	return names
 }
 
 // Waiting returns at most limit of the messages that are not settled, from after a place, and the last one's place.
