@@ -54,16 +54,17 @@ func (l line) noteKey() (_ mail.NoteKey, own bool) {
 }
 
 // asNote has the body as it is, behind the other fields.
-func (l line) asNote() mail.Note {
+func (l line) asNote(term uint64) mail.Note {
 	key, _ := l.noteKey()
-	fields := line{place: l.place, Entry: l.Entry}
+	fields := line{place: l.place, Entry: l.Entry, NotedIn: term}
 	fields.Body = nil
 	return mail.Note{Key: key, Data: append(fields.encode(), l.Body...)}
 }
 
 func lineOf(note mail.Note) (l line, ok bool) {
 	fields, body, _ := bytes.Cut(note.Data, []byte("\n"))
-	err := errors.Join(json.Unmarshal(fields, &l.Entry), json.Unmarshal(fields, &l.place))
+	err := json.Unmarshal(fields, &l)
+	l = line{place: l.place, Entry: l.Entry, NotedIn: l.NotedIn, fromNote: true}
 	if l.Body = body; l.Kind == client.EntryReceived { // its neighbours in the run may be unread in another file
 		l.Shown, l.Apart = true, true
 	}
@@ -129,6 +130,9 @@ func (b *Book) stepNotes(awaited ...mail.NoteKey) (more bool, _ error) {
 	drop, add, err := b.planNotes(awaited)
 	if err != nil {
 		return false, err
+	}
+	if b.purgeDue.Swap(false) && b.mailbox.Purge() != nil { // before the drop, which leaves a restart no sign of it
+		b.purgeDue.Store(true)
 	}
 	if len(drop)+len(add) == 0 {
 		if len(b.tooLarge) > 0 { // they are tried again after a pause
@@ -219,7 +223,11 @@ func (b *Book) unnoted(newest []ownLine, noted map[mail.NoteKey]bool) (lines []o
 }
 
 func (b *Book) noteOf(own ownLine) (note mail.Note, _ error) {
-	err := b.file.scan(own.offset, func(l line) bool { note = l.asNote(); return false })
+	term, err := b.currentTerm()
+	if err != nil {
+		return note, err
+	}
+	err = b.file.scan(own.offset, func(l line) bool { note = l.asNote(term); return false })
 	if err == nil && note.Key != own.key {
 		b.mend()
 		err = fmt.Errorf("the conversations have changed at byte %d", own.offset)
@@ -255,6 +263,7 @@ func (b *Book) restore(keys []mail.NoteKey, now bool) (noted map[mail.NoteKey]bo
 			lost = append(lost, l)
 		} else {
 			b.cut[note.Key] = true
+			b.purgeDue.Store(true)
 		}
 	}
 	b.trouble = b.rewrite(excess{}, noLine, lost...)

@@ -196,11 +196,11 @@ func TestWhereRoomIsShortTheNewestHaveNotes(t *testing.T) {
 }
 
 func FuzzNote(f *testing.F) {
-	note := sent("id", mail.Offer{To: "b", Body: []byte("two\nlines")})[0].asNote()
+	note := sent("id", mail.Offer{To: "b", Body: []byte("two\nlines")})[0].asNote(0)
 	f.Add(uint64(note.Key), note.Data)
 	f.Fuzz(func(t *testing.T, key uint64, data []byte) {
 		if l, ok := lineOf(mail.Note{Key: mail.NoteKey(key), Data: data}); ok {
-			if again, ok := lineOf(l.asNote()); !ok || !bytes.Equal(again.Body, l.Body) {
+			if again, ok := lineOf(l.asNote(0)); !ok || !bytes.Equal(again.Body, l.Body) {
 				t.Errorf("%+v comes back as %+v", l, again)
 			}
 		}

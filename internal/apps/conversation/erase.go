@@ -60,7 +60,7 @@ func (b *Book) withoutNotes(with string, dropped func(mail.NoteKey) bool, doomed
 	return nil
 }
 
-// restoreFirst comes before an erasure, whose note tells only of the file's lines. A file that cannot be read or written
+// restoreFirst comes before an erasure, whose note names only the file's lines. A file that cannot be read or written
 // can still be erased.
 func (b *Book) restoreFirst() error {
 	b.mu.Lock()
@@ -131,11 +131,10 @@ func (b *Book) mayStartAfresh(err error) bool {
 // Remove cancels what is pending in one conversation, and erases all of it but the unread messages, and those that are sent meanwhile.
 func (b *Book) Remove(with string) error {
 	notes := map[mail.NoteKey]bool{}
+	dropped := func(key mail.NoteKey) bool { return notes[key] }
 	sent, pending, err := b.sentTo(with, notes)
 	if errors.Is(err, ErrNotKept) {
-		b.noting.Lock()
-		defer b.noting.Unlock()
-		return diskError(b.oweErasure(with))
+		return b.withoutNotes(with, dropped, noLine, func() error { return nil })
 	} else if err != nil {
 		return err
 	}
@@ -157,7 +156,7 @@ func (b *Book) Remove(with string) error {
 	if b.mu.Unlock(); err != nil {
 		return diskError(err)
 	}
-	return b.withoutNotes(with, func(key mail.NoteKey) bool { return notes[key] }, unwanted, func() error {
+	return b.withoutNotes(with, dropped, unwanted, func() error {
 		if err := b.ready(); err != nil || !b.kept {
 			return diskError(err)
 		}

@@ -60,16 +60,26 @@ func readErasures(notes []mail.Note) erasures {
 	return e
 }
 
-func (e *erasures) nextKey() mail.NoteKey {
-	key := erasureKeys
+// nextKey returns the first of many free keys. It counts from a term's random bits, since a friend that was given up may
+// have notes of earlier terms.
+func (e *erasures) nextKey(term uint64) mail.NoteKey {
+	const free = 1 << 16
+	var taken []mail.NoteKey
 	for _, note := range e.notes {
-		key = max(key, note.Key&^ofExtents+1)
+		taken = append(taken, note.Key&^ofExtents)
+	}
+	slices.Sort(taken)
+	key := erasureKeys + mail.NoteKey(term%(1<<24))<<6
+	for _, other := range taken {
+		if other < key+free {
+			key = max(key, other+1)
+		}
 	}
 	return key
 }
 
 func (e *erasures) has(l line) bool {
-	if l.Run != 0 && e.extents.cover(extent{strandOf(l.Run, l.With), span{l.Number, l.Number}}) {
+	if e.tookUnseen(l) || l.Run != 0 && e.extents.cover(extent{strandOf(l.Run, l.With), span{l.Number, l.Number}}) {
 		return true
 	}
 	if len(e.messages) == 0 {
@@ -132,9 +142,13 @@ func (b *Book) planErasure(with string, doomed func(line) bool) (add []mail.Note
 	if _, err := b.noteKeys(); err != nil || b.ready() != nil { // a file that cannot be read can still be erased
 		return nil, nil, err
 	}
+	term, err := b.currentTerm()
+	if err != nil {
+		return nil, nil, err
+	}
 	list, hashes := b.describeErasure(with, doomed)
-	list = slices.DeleteFunc(list, b.erasures.extents.cover)
-	key, fresh := b.erasures.nextKey(), gather(list)
+	list = slices.DeleteFunc(append(list, termsBefore(term, with)...), b.erasures.extents.cover)
+	key, fresh := b.erasures.nextKey(term), gather(list)
 	for _, older := range b.erasures.notes {
 		if older.Key&ofExtents != 0 && len(slices.DeleteFunc(parseExtents(older.Data), fresh.cover)) == 0 {
 			outdated = append(outdated, older.Key)

@@ -48,10 +48,13 @@ type line struct {
 	Spans map[uint64]span `json:"spans,omitempty"`
 	// Inherited is in the first line that is added to a file, and in the lists of one that was written afresh.
 	Inherited *inheritance `json:"inherited,omitempty"`
+	// NotedIn is the term in which a note was made. Releases up to 9ca07a8 wrote none.
+	NotedIn uint64 `json:"noted_in,omitempty"`
 	place
 
-	size    int64
-	damaged bool
+	size     int64
+	damaged  bool
+	fromNote bool
 }
 
 var gap = line{Entry: client.Entry{Kind: client.EntryGap}}

@@ -124,7 +124,7 @@ func (b *Book) erasedPastAll(spans map[uint64]span, received map[uint64]bool) ma
 		}
 	}
 	for strand, list := range b.erasures.extents {
-		if term, known := b.mailbox.TermOfRun(strand.run); known && slices.Compare([]uint64{term, list[len(list)-1].To}, last) > 0 {
+		if term, known := b.mailbox.TermOfRun(strand.run); known && strand.run != ofTerms && slices.Compare([]uint64{term, list[len(list)-1].To}, last) > 0 {
 			with[strand.with] = true
 		}
 	}

@@ -80,8 +80,12 @@ func (b *Book) planPutOff() ([]mail.Note, error) {
 	if err := b.readPutOff(); err != nil || len(b.late.notes) == 0 {
 		return nil, err
 	}
-	_, err := b.noteKeys()
-	notes, first := slices.Clone(b.late.notes), b.erasures.nextKey()
+	term, err := b.currentTerm()
+	if err != nil {
+		return nil, err
+	}
+	_, err = b.noteKeys()
+	notes, first := slices.Clone(b.late.notes), b.erasures.nextKey(term)
 	for i := range notes {
 		notes[i].Key = notes[i].Key&ofExtents | (first + mail.NoteKey(i))
 	}

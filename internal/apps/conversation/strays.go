@@ -12,7 +12,11 @@ import (
 // Adopt gives the book the messages in the notes of a person whom the node no longer has, as the inbox does with
 // what she has not freed. It calls drop with the keys of hers that are then needless.
 func (b *Book) Adopt(tray mail.Tray, hers []mail.Note, drop func([]mail.NoteKey) error) error {
-	for _, notes := range messagesOf(tray, hers) {
+	term, err := b.currentTerm()
+	if err != nil {
+		return err
+	}
+	for _, notes := range messagesOf(tray, hers, term) {
 		var keys []mail.NoteKey
 		for _, note := range notes {
 			keys = append(keys, note.Key)
@@ -28,7 +32,7 @@ func (b *Book) Adopt(tray mail.Tray, hers []mail.Note, drop func([]mail.NoteKey)
 }
 
 // messagesOf returns the notes of each that she has not erased. A sent one has her name if any other tells it, or else her id.
-func messagesOf(tray mail.Tray, hers []mail.Note) (messages [][]mail.Note) {
+func messagesOf(tray mail.Tray, hers []mail.Note, term uint64) (messages [][]mail.Note) {
 	erasures := readErasures(slices.DeleteFunc(slices.Clone(hers), func(n mail.Note) bool { return !isErasure(n.Key) }))
 	name, saidOf := fmt.Sprintf("%x", tray), map[string][]mail.Note{}
 	var lines []line
@@ -46,7 +50,7 @@ func messagesOf(tray mail.Tray, hers []mail.Note) (messages [][]mail.Note) {
 		if l.Kind == client.EntrySent {
 			l.Person, said = name, saidOf[l.ID]
 		}
-		messages = append(messages, append([]mail.Note{l.asNote()}, said...))
+		messages = append(messages, append([]mail.Note{l.asNote(term)}, said...))
 	}
 	return messages
 }

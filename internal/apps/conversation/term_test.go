@@ -12,8 +12,8 @@ import (
 
 // The tens of a run are its term. After a catch-up, runs from 100 on are not known.
 func (f *fake) TermOfRun(run uint64) (uint64, bool) {
-	if f.catchUps == 0 {
-		return 0, true
+	if f.catchUps == 0 || run == 0 {
+		return uint64(f.catchUps), true
 	}
 	return run / 10, run < 100
 }

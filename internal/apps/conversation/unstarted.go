@@ -30,12 +30,16 @@ func (b *Book) planEntering(lines []line) (add []mail.Note, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	term, err := b.currentTerm()
+	if err != nil {
+		return nil, err
+	}
 	for _, l := range lines {
 		if key, own := l.noteKey(); own && !slices.Contains(keys, key) {
 			if l.Kind == client.EntrySent {
 				b.placeSent(&l)
 			}
-			add = append(add, l.asNote())
+			add = append(add, l.asNote(term))
 		}
 	}
 	return add, nil

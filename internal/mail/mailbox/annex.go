@@ -73,9 +73,9 @@ func (b *Box) Term(now time.Duration) (string, error) {
 	return strconv.FormatUint(b.log.MAC('T', b.log.Term().Append(nil)), 36), nil
 }
 
-// TermOfRun orders the runs of an open log. Those of one term have their numbers in order.
+// TermOfRun orders the runs of an open log. Those of one term have their numbers in order. Run 0 is of the current term.
 func (b *Box) TermOfRun(run uint64) (_ uint64, known bool) {
-	if term := b.log.Term(); b.annex == nil || term == mark.FirstTerm(b.Generation()) {
+	if term := b.log.Term(); b.annex == nil || run == 0 || term == mark.FirstTerm(b.Generation()) {
 		return uint64(term), b.annex != nil
 	}
 	term, known := inbox.TermOfRun(b.log, run)
