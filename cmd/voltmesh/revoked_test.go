@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/host/folder"
 )
 
@@ -155,6 +156,47 @@ func TestAnEarlyCopyThatIsUnpackedOverTheFolderRevivesNothing(t *testing.T) {
 			eventually(t, "the newer token to work", func() bool { return codeOf(address, newer) == http.StatusOK })
 			eventually(t, fmt.Sprint("the old token to get ", want), func() bool { return codeOf(address, old) == want })
 		})
+	}
+}
+
+func TestASecondUnpackingRevivesNothing(t *testing.T) {
+	t.Parallel()
+	m := line(t, 2)[0]
+	_, old := m.replaceToken()
+	var text []byte
+	eventually(t, "the register", func() bool {
+		text, _ = folder.Register(m.dir).Read(t.Context())
+		return strings.Contains(string(text), " 1 -")
+	})
+	address, current := m.access()
+	m.kill()
+	m.edit(folder.TokenFile, current, old)
+	unruled := access.WithRestored(string(text), []access.Pass{1}, access.RestoredEarly) // as the first leaves it while friends are off
+	check(t, errors.Join(folder.Register(m.dir).Save(t.Context(), []byte(unruled)), folder.MarkNeverRun(m.dir)))
+	m.runAsItIs()
+	eventually(t, "the old token to be refused", func() bool { return codeOf(address, old) == http.StatusUnauthorized })
+}
+
+func TestAReloadUnderAnEarlyCopyRevivesNoForward(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	m := members[0]
+	deleted, leaked := webhookTable(t, "pager")
+	kept, got := webhookTable(t, "screen")
+	m.edit(folder.SettingsFile, "[[friend]]", deleted+kept+"[[friend]]")
+	check(t, m.api.Reload(t.Context()))
+	m.edit(folder.SettingsFile, deleted, "")
+	check(t, m.api.Reload(t.Context()))
+	m.do("send", members[1].name, "all before this has its copy", "--wait")
+
+	m.edit(folder.SettingsFile, kept, deleted+kept)
+	check(t, os.Truncate(filepath.Join(m.dir, folder.MarkFile), folder.MarkSize-1))
+	check(t, m.api.Reload(t.Context()))
+	members[1].do("send", m.name, "the test is positive", "--wait")
+	eventually(t, "the other forward to work", func() bool { return strings.Contains(got.String(), "positive") })
+	eventually(t, "the deleted forward's turn", func() bool { return leaked.String() != "" || m.hasWarning("forward_failing") })
+	if leaked.String() != "" {
+		t.Fatalf("the deleted forward got %s", leaked)
 	}
 }
 

@@ -73,8 +73,13 @@ func (e entry) with(turns uint32) entry {
 
 // See takes the folder's passes, each with its place, which is one word. Any other that it has had is revoked, unless
 // its place could not be read. One that only the log knows of is newer than the folder, and nobody has revoked it.
-func (r *Register) See(present map[Pass]string, unread func(place string) bool) {
-	r.change(func() { r.present, r.unread = present, unread })
+// The early ones may have come with a copy that is older than the register. Before Load, its text has to say so.
+func (r *Register) See(present map[Pass]string, unread func(place string) bool, early ...Pass) {
+	r.change(func() {
+		if r.present, r.unread = present, unread; r.loaded {
+			r.restore(early, RestoredEarly)
+		}
+	})
 }
 
 // Load takes what Text once returned. It skips the lines that are damaged.
@@ -112,12 +117,17 @@ func (r *Register) BeginLate(savable bool, newer ...Pass) {
 func WithRestored(text string, passes []Pass, place string) string {
 	var r Register
 	r.Load(text)
+	r.restore(passes, place)
+	return r.Text()
+}
+
+// restore leaves alone those that the folder already had.
+func (r *Register) restore(passes []Pass, place string) {
 	for _, pass := range passes {
-		if e := r.entries[pass]; e.place != ByHand {
+		if e := r.entries[pass]; e.place != ByHand && !numbered(e.place) {
 			r.entries[pass] = entry{e.turns, place}
 		}
 	}
-	return r.Text()
 }
 
 // Learn takes all that the log has of Missing's notes.

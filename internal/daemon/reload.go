@@ -89,9 +89,10 @@ func (d *daemon) reloadInData() {
 
 func (d *daemon) take(settings folder.Node, place string) (err error) {
 	notices := settings.NoticesOnCards()
+	early := folder.EarlyPasses(d.options.Dir, forwardsAt(place, &settings), nil)
 	if !d.event(func(now time.Duration) {
 		d.latest.Store(&settings)
-		d.seePasses(place)
+		d.seePasses(place, early)
 		if d.announce(now, notices); d.node != nil {
 			d.node.SetCouriers(settings.Couriers)
 		}

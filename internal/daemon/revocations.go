@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,25 +67,32 @@ func (d *daemon) readTokens() {
 		d.log.Printf("a token that cannot be read is refused: %v", files.Damage)
 	}
 	d.noteRead("tokens", files.Failure)
+	early := folder.EarlyPasses(d.options.Dir, files.Places(), files.Tokens)
 	d.locked(func() { // a boot that has halted may have read them before its successor did
 		d.passes.tokens.Store(&files)
-		d.seePasses(access.ByHand)
+		d.seePasses(access.ByHand, early)
 	})
 }
 
 // seePasses follows a change of the tokens or the settings. It needs the mutex.
-func (d *daemon) seePasses(ofForwards string) {
-	d.passes.register.See(d.presentPasses(ofForwards), d.passes.tokens.Load().Unread)
+func (d *daemon) seePasses(ofForwards string, early []access.Pass) {
+	d.passes.register.See(d.presentPasses(ofForwards), d.passes.tokens.Load().Unread, early...)
 	d.enforce()
 }
 
 func (d *daemon) presentPasses(ofForwards string) map[access.Pass]string {
 	present := d.passes.tokens.Load().Places()
 	present[access.Pass(d.latest.ownersPass.Load())] = access.ByHand
-	for _, f := range d.latest.Load().Forwards {
-		present[f.Pass()] = ofForwards
-	}
+	maps.Copy(present, forwardsAt(ofForwards, d.latest.Load()))
 	return present
+}
+
+func forwardsAt(place string, settings *folder.Node) map[access.Pass]string {
+	places := map[access.Pass]string{}
+	for _, f := range settings.Forwards {
+		places[f.Pass()] = place
+	}
+	return places
 }
 
 // enforce follows a change of the register. It needs the mutex.

@@ -79,6 +79,14 @@ A tester found both, and the scripts are their tests.
 - **Cost.** Two small notes for each token. The test that a node which has revoked nothing writes nothing now has only a forward. A wrong clock can void a new token as it can a new link.
 - **Not covered.** A token that is added and revoked before the node has caught up gets no number.
 
+## So did a second unpacking, or a reload after one
+
+- **Found by** a tester (a model): `second_unpacking_revives_a_replaced_token` and `copy_unpacked_before_a_reload_revives_a_forward`.
+- **Cause.** The signs were ignored while the log had yet to rule on the first unpacking. And only a start looked for them.
+- **Fix.** The signs count beside any register, and at each reading of the tokens or the settings. A token that the register already has at its place is left alone, so one that was made between two unpackings lives.
+- **Tests.** `TestASecondUnpackingRevivesNothing` and `TestAReloadUnderAnEarlyCopyRevivesNoForward`.
+- **Cost.** After an unpacking under a running node, a forward that is added by hand before the restart can be void. The status names it.
+
 ## Two histories for an edit by hand in a copy from before the upgrade
 
 1. Under 9ca07a8, the owner stops the node, writes token T and forward W, and copies the card. They are used, and leak. She takes both out, and upgrades. The card dies, and she copies the files back.

@@ -119,7 +119,7 @@ func registerKnowsAll(dir string) bool {
 // before the first run or the upgrade, and a start takes away the signs of both, if it can write them.
 func underEarlyCopy(dir string) bool {
 	writable := func(name string) bool { return unix.Access(filepath.Join(dir, name), unix.W_OK) == nil }
-	if !registerKnowsAll(dir) || !writable(".") {
+	if !hasRegister(dir) || !writable(".") {
 		return false
 	}
 	if has(dir, NeverRunFile) {
@@ -129,13 +129,21 @@ func underEarlyCopy(dir string) bool {
 	return err == nil && mark.Size() > 0 && mark.Size() < MarkSize && writable(MarkFile)
 }
 
-// NoteEarlyCopy returns the register's text for a start. The passes that such a copy has brought count as those of an early backup.
-func NoteEarlyCopy(dir string, text []byte, present map[access.Pass]string, tokens []access.Token) []byte {
+// EarlyPasses returns those of the present that such a copy may have brought.
+func EarlyPasses(dir string, present map[access.Pass]string, tokens []access.Token) []access.Pass {
 	if !underEarlyCopy(dir) {
-		return text
+		return nil
 	}
 	newer := NewerPasses(dir, tokens)
-	passes := slices.DeleteFunc(slices.Collect(maps.Keys(present)), func(p access.Pass) bool { return slices.Contains(newer, p) })
+	return slices.DeleteFunc(slices.Collect(maps.Keys(present)), func(p access.Pass) bool { return slices.Contains(newer, p) })
+}
+
+// NoteEarlyCopy returns the register's text for a start. The passes that such a copy has brought count as those of an early backup.
+func NoteEarlyCopy(dir string, text []byte, present map[access.Pass]string, tokens []access.Token) []byte {
+	passes := EarlyPasses(dir, present, tokens)
+	if len(passes) == 0 {
+		return text
+	}
 	note := func(old []byte) ([]byte, error) {
 		return []byte(access.WithRestored(string(old), passes, access.RestoredEarly)), nil
 	}
