@@ -29,7 +29,6 @@ func TestSeedsThatAreKnownToFail(t *testing.T) {
 		"a fast stream is refused":               {refused, 9045, 60, false},
 		"a crowd in one town is refused":         {refused, 9085, 60, false},
 		"light mail is refused on a chain":       {refused, 9114, 60, false},
-		"a crowd in a large town is refused":     {refused, 791044, 0, false},
 		"look-ups fill a backlog's bridge":       {late, 791038, 0, false},
 		"a backlog crosses a star":               {late, 791043, 0, false},
 		"a crowd begins at once":                 {late, 930234, 60, false},
@@ -73,6 +72,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for name, p := range map[string]Plan{
 		"one timeout makes a name seem off":    NewPlan(1390105, 60),
+		"a crowd in a large town is refused":   NewPlan(791044, 0),
 		"twin bridges are not quite full":      NewPlan(88013, 60),
 		"a field ends before a twin bridge":    NewPlan(750184, 60),
 		"receipts wait behind look-ups":        NewPlan(750073, 60),
