@@ -1,6 +1,6 @@
 # A second reading of the fixes since 1575b623
 
-A reader (a model) that wrote none of them read each hunk that took a line out of a test, judge, model or script, up to b4c25aae. It changed no product code. Refutations are reasoned.
+A reader (a model) that wrote none of them read each hunk that took a line out of a test, judge, model or script, up to 45222b1a. It changed no product code. Refutations are reasoned.
 
 ## Changed tests
 
@@ -16,8 +16,9 @@ A reader (a model) that wrote none of them read each hunk that took a line out o
 | The register's tests run at a fixed date, before 2025. | **Weaker.** All passed with the date taken out of a renewal's number. | A new test fails with that planted fault. |
 | No free inode | Stricter. The old test passes too. | Unchanged. |
 | The ledger, repeated failures, renewals, hidden lines, `purgeAfterRoot` | As strict or stricter. What is left of each bug is an expected failure. | Unchanged. |
-| Three scripts delete a person's token. | As strict. On real processes, all five cases fail by their verdicts before their own fixes, and hold now (one run each). The old forms stop at `person add`, since the node still has her. Two older scripts that keep her token hold. | Unchanged. |
-| Five cases of scripts, and three seeds, left the expected failures. | The cases hold (one run each). Passing tests have the seeds. | Unchanged. |
+| Three scripts deleted a person's token. | As strict. On real processes, all five cases failed by their verdicts before their own fixes, and held after (one run each). | [The fix that needed this was undone](bugs/a-lost-record-gave-a-persons-mail-to-the-owner.md), and its test is an expected failure. The scripts are as they were, and hold. |
+| The judge of drawn roll calls keeps its latest through a correction. | As exact. The old one demanded [the bug](bugs/corrected-roll-call-passes-for-the-latest.md). | Unchanged. |
+| Five cases of scripts, and four seeds, left the expected failures. | The cases hold (one run each). Passing tests have the seeds. | Unchanged. |
 | `questions.test.js` expects one mark where it had two. | As exact. The old test demanded [a guess that can be false](bugs/the-page-marked-an-answer-that-did-not-count.md). | Unchanged. |
 | A node with a limited token may write to its log before any revocation. | That is the cost of numbering tokens. | Unchanged. |
 
@@ -33,11 +34,10 @@ Each stays a known issue.
 
 ## Promises
 
-`docs/promises.md` was as at 1575b623. Four things are weaker in the product or in other pages.
+`docs/promises.md` was as at 1575b623. Three things are weaker in the product or in other pages.
 
 | Now | Listed as |
 |---|---|
 | `expired` also waits while no friend of the sender can write. | A limit, by the argument for `delivered`. It now names both. |
 | History and pouches slow a catch-up again. | A known issue |
 | A friend that is given up while it sends keeps the rest for 5 minutes or more, and the node then closes again. That mail used to be lost. | It was only in the page on recovery. It is now a known issue: in the simulator, 29 of 40 letters still waited 30 s after the link was quick. |
-| A letter for a person whose record is lost can expire early. The owner used to get it. | Only in the page on people. The failure is true, so promises 2 and 3 hold. |
