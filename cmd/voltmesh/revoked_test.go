@@ -131,6 +131,7 @@ func TestAnEarlyCopyThatIsUnpackedOverTheFolderRevivesNothing(t *testing.T) {
 	for name, leaveSign := range map[string]func(dir string) error{
 		"before the first run": folder.MarkNeverRun,
 		"before the upgrade":   func(dir string) error { return os.Truncate(filepath.Join(dir, folder.MarkFile), 16<<10+1) },
+		"an early spare":       func(dir string) error { return folder.Save(filepath.Join(dir, folder.RestoredFile), "") },
 		"the owner's own edit": nil,
 	} {
 		t.Run(name, func(t *testing.T) {

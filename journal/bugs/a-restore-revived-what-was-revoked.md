@@ -87,6 +87,15 @@ A tester found both, and the scripts are their tests.
 - **Tests.** `TestASecondUnpackingRevivesNothing` and `TestAReloadUnderAnEarlyCopyRevivesNoForward`.
 - **Cost.** After an unpacking under a running node, a forward that is added by hand before the restart can be void. The status names it.
 
+## So did a spare folder that an earlier release had restored and never run
+
+- **Found by** a tester (a model): `early_spare_folder_revives_token_and_forward`.
+- **Cause.** Such a folder has neither `never-run` nor `data.mark`, only `restored`.
+- **Fix.** Earlier releases left that file empty. Today's has a byte, so an empty one is a third sign.
+- **Rejected.** Any `restored` as a sign, since every restore would then void an edit by hand. The file's time, since it needs a true clock.
+- **Test.** The case "an early spare" of `TestAnEarlyCopyThatIsUnpackedOverTheFolderRevivesNothing`.
+- **Cost.** A restore needs one more block. On a full router the init script leaves the file empty, which can void an edit by hand that the node has not yet seen.
+
 ## Two histories for an edit by hand in a copy from before the upgrade
 
 1. Under 9ca07a8, the owner stops the node, writes token T and forward W, and copies the card. They are used, and leak. She takes both out, and upgrades. The card dies, and she copies the files back.

@@ -265,9 +265,9 @@ func (b Backup) Restore(dir string) error {
 		}
 		switch {
 		case !running(dir):
-			err = Save(filepath.Join(dir, RestoredFile), "")
+			err = Save(filepath.Join(dir, RestoredFile), restoredText)
 		case slices.Contains(lacking, SettingsFile): // the node knows the friends that are newer than the backup
-			err = Save(filepath.Join(dir, settingsLostFile), "")
+			err = Save(filepath.Join(dir, settingsLostFile), restoredText)
 		default:
 			err = SyncDir(dir)
 		}

@@ -74,7 +74,7 @@ func create(dir string, name identity.Name, settings string) (identity.Seed, err
 		err = Save(filepath.Join(dir, TokenFile), NewToken()+"\n")
 	}
 	if err == nil && running(dir) {
-		err = Save(filepath.Join(dir, settingsLostFile), "")
+		err = Save(filepath.Join(dir, settingsLostFile), restoredText)
 	}
 	if err == nil {
 		err = Save(filepath.Join(dir, SettingsFile), settings)

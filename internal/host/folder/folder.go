@@ -31,6 +31,8 @@ const (
 	// RestoredFile says that the node may have run elsewhere since data/ was written. It is made by a restore, and is
 	// removed by the store once that has noted it.
 	RestoredFile = "restored"
+	// restoredText is in that file. The releases that kept no [Register] left it empty.
+	restoredText = "\n"
 	// VouchedFile is the owner's word that a data/ of an early release, which names nobody, is this node's. It is removed
 	// once data/ has that name.
 	VouchedFile = "data-is-mine"

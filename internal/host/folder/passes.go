@@ -125,6 +125,9 @@ func underEarlyCopy(dir string) bool {
 	if has(dir, NeverRunFile) {
 		return true
 	}
+	if sign, err := os.Stat(filepath.Join(dir, RestoredFile)); err == nil && sign.Size() == 0 {
+		return true
+	}
 	mark, err := os.Stat(filepath.Join(dir, MarkFile))
 	return err == nil && mark.Size() > 0 && mark.Size() < MarkSize && writable(MarkFile)
 }
