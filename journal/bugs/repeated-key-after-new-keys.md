@@ -32,11 +32,26 @@ Both ends must have run this release at the first try.
 
 **Not taken.** Counting any reply to an unknown id. A late "Safe" for an earlier drill would then count for the storm.
 
-## A repeat that fails is called expired (open)
+## A repeat that fails is called expired (narrowed)
 
 **Found by** a tester, with `repeat_by_new_keys_is_called_expired`. A cancel has only the new tag, and a likeness needs the whole letter.
 
-Two fixes were weighed by reading. Neither was built, for lack of time.
+**Fix.** A sender whose keys are not its name's first settles a refused keyed letter as `unknown`, if its log's clock showed under 7 days when it accepted that.
+That clock starts with the new machine, and 7 days is the longest deadline. No record or request changes its form, and the destination has no part in the rule. The models have no keys, and were not changed.
+
+**Tests.** `TestAFailedRepeatByNewKeysIsUnknown`, which fails without the fix, and `TestAShortAlertThatNewKeysRepeatAndCancelIsUnknown`. Both cases of the script now end as `unknown` on real processes.
+
+**Cost.** In those days every failed keyed letter is `unknown`, also one with a fresh key. Time spent switched off counts only with a date, and a log that starts again opens the window again.
+
+**Still open.**
+
+- A repeat after the window: `TestAFailedRepeatByNewKeysIsUnknownAfterAWeekToo`.
+- A long alert's names that expire with no letter: `TestALongAlertThatNewKeysRepeatAndCancelIsUnknown`. Their record can only say `expired`.
+- A shelved letter has no time of its own, so it goes by when its refusal comes. No test covers that path.
+
+**A failed guess.** The test first skipped the week by setting home's clock forward while it was off and its friends ran on. That did not end the window. It now switches the town off for a week.
+
+Two other fixes were weighed by reading, and not built.
 
 - `unknown` whenever older keys wrote here. Rows do not name their sender, and last very long, so each later keyed cancel would be `unknown`.
 - The cancel carries the hash of the key. A lapsed letter's record drops its trailer, so the sender must store that hash anew, and pouches must carry it. The destination needs it in each row. Three of the likeness's seven bytes would make 1 in 170 such cancels `unknown` at 100,000 rows, and weaken the likeness against a thief. A further field costs memory for each id, and is the one to try.
