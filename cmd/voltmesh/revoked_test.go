@@ -163,12 +163,17 @@ func TestAnEarlyCopyThatIsUnpackedOverTheFolderRevivesNothing(t *testing.T) {
 func TestASecondUnpackingRevivesNothing(t *testing.T) {
 	t.Parallel()
 	m := line(t, 2)[0]
-	_, old := m.replaceToken()
+	_, old := m.access()
 	var text []byte
-	eventually(t, "the register", func() bool {
-		text, _ = folder.Register(m.dir).Read(t.Context())
-		return strings.Contains(string(text), " 1 -")
-	})
+	awaitEntry := func(entry string) {
+		eventually(t, "the register to have "+entry, func() bool {
+			text, _ = folder.Register(m.dir).Read(t.Context())
+			return strings.Contains(string(text), fmt.Sprintf("%016x %s\n", access.DigestOf(old).Pass(), entry))
+		})
+	}
+	awaitEntry("0 by-hand")
+	m.replaceToken()
+	awaitEntry("1 -")
 	address, current := m.access()
 	m.kill()
 	m.edit(folder.TokenFile, current, old)
