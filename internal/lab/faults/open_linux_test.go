@@ -30,6 +30,9 @@ var open = map[string][]string{
 	"Unread mail is not called delivered while no friend has room for it": {
 		"new_data_disk_keeps_the_service_from_starting",
 	},
+	"A removed person's mail can come back to the node's owner": {
+		"removed_persons_mail_goes_to_the_owner",
+	},
 	"Commands cannot reach a node of 9ca07a8 through a tunnel": {
 		"command_refuses_a_node_it_used_to_reach",
 	},

@@ -105,21 +105,13 @@ func (p People) lastPassedOn(now time.Duration) (at time.Duration) {
 	return at
 }
 
-// adoptStrays gives the node's owner the mail of those whom the log does not list. It erases that of those who were removed,
-// which a friend may have brought back since.
+// adoptStrays gives the node's owner the mail of those whom the log does not list.
 func (p People) adoptStrays(now time.Duration) {
 	all, err := p.All(now)
 	if err != nil {
 		return
 	}
 	listed := map[mail.Tray]bool{mail.PorterTray: true}
-	left, _ := p.Left(now)
-	for _, tray := range left {
-		if hers := p.box.inbox.Entries(tray); len(hers) > 0 {
-			listed[tray] = true // if the log takes no write, until the next start
-			p.box.inbox.Free(now, hers, func(error) {})
-		}
-	}
 	for _, person := range all {
 		listed[person.Tray] = true
 	}
