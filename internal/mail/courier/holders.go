@@ -3,6 +3,7 @@ package courier
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -116,7 +117,16 @@ func (s *sender) Recall(now time.Duration, m *outbox.Letter) (done bool) {
 	if !slices.ContainsFunc(e.holders, func(h holder) bool { return s.mayCarry(h.name) && h.covers(m) }) {
 		return true
 	}
-	underWay := func(other *outbox.Letter) bool { return other.Pending() && s.Stage(other) == outbox.Carried }
+	if e.refused == nil {
+		e.refused = map[*outbox.Letter]bool{}
+	}
+	if !e.refused[m] {
+		maps.DeleteFunc(e.refused, func(other *outbox.Letter, _ bool) bool { return !other.Unsettled() || !other.Pending() })
+		e.refused[m] = true
+	}
+	underWay := func(other *outbox.Letter) bool {
+		return other.Pending() && s.Stage(other) == outbox.Carried && !e.refused[other]
+	}
 	if !e.voided && !slices.ContainsFunc(e.letters, underWay) {
 		s.void(now, e)
 	}
