@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -85,83 +84,4 @@ func TestARepeatByNewKeysIsNotDeliveredWhileOneDiskHasTheFirstTry(t *testing.T) 
 	w.become(resumption, "unknown", w.accept(first).ID)
 	w.write(0, "m2")
 	w.reads(resumption, "m1", "m2")
-}
-
-// runsOut has an offer fail while the clinic is off, and home restart before that is back.
-func (w *towns) runsOut(offer mail.Offer) (id string) {
-	w.t.Helper()
-	w.CutPower("clinic")
-	offer.Deadline = 5 * time.Second
-	id = w.accept(offer).ID
-	w.become(resumption, "unconfirmed", id)
-	w.restart("home")
-	w.opens("home")
-	w.Start("clinic")
-	return id
-}
-
-// deliveredByOldKeys returns a home with new keys, and what its old ones have delivered.
-func deliveredByOldKeys(t *testing.T) (*towns, mail.Offer) {
-	w, first := twoTowns(t, 1, 2, 10_000), labelled("clinic", "m1", 0)
-	first.IdempotencyKey = "41"
-	w.become(resumption, "delivered", w.accept(first).ID)
-	w.renews()
-	return w, first
-}
-
-func (w *towns) restsAWeek() {
-	w.t.Helper()
-	w.become(resumption, "delivered", w.write(0, "m2")...)
-	all := []string{"home", "h1", "h2", "c1", "c2", "clinic"}
-	w.each(w.CutPower, all...)
-	w.Run(7 * 24 * time.Hour)
-	w.each(w.Start, all...)
-	w.Run(time.Minute)
-	w.opens("home")
-}
-
-func TestAFailedRepeatByNewKeysIsUnknown(t *testing.T) {
-	t.Parallel()
-	w, first := deliveredByOldKeys(t)
-	w.become(resumption, "unknown", w.runsOut(first))
-	other := labelled("clinic", "other", 0)
-	other.IdempotencyKey = ""
-	w.become(resumption, "expired", w.runsOut(other))
-	w.restsAWeek()
-	other.IdempotencyKey = "42"
-	w.become(resumption, "expired", w.runsOut(other))
-	w.reads(resumption, "m1", "m2")
-}
-
-func TestAFailedRepeatByNewKeysIsUnknownAfterAWeekToo(t *testing.T) {
-	knownissue.Expect(t, "A repeat by new keys can be called expired though the first try arrived")
-	w, first := deliveredByOldKeys(t)
-	w.restsAWeek()
-	w.become(resumption, "unknown", w.runsOut(first))
-}
-
-func TestAShortAlertThatNewKeysRepeatAndCancelIsUnknown(t *testing.T) {
-	t.Parallel()
-	cancelRepeatedAlert(t, 0)
-}
-
-func TestALongAlertThatNewKeysRepeatAndCancelIsUnknown(t *testing.T) {
-	knownissue.Expect(t, "A repeat by new keys can be called expired though the first try arrived")
-	cancelRepeatedAlert(t, 20_000)
-}
-
-func cancelRepeatedAlert(t *testing.T, off int) {
-	w, a := twoTowns(t, 1, 2, 10_000), urgentAlert("flood", off)
-	w.startAlert(a)
-	w.clinicBecomes(resumption, a.ID, "unsent", "pending", "delivered")
-	w.CutPower("clinic")
-	w.renews()
-	w.startAlert(a)
-	w.cancelAlert(a.ID)
-	w.Run(time.Minute)
-	w.Start("clinic")
-	w.Run(time.Minute)
-	if state := w.clinicIn(a.ID); state != "unknown" {
-		t.Fatalf("the clinic is %s", state)
-	}
 }

@@ -32,24 +32,12 @@ Both ends must have run this release at the first try.
 
 **Not taken.** Counting any reply to an unknown id. A late "Safe" for an earlier drill would then count for the storm.
 
-## A repeat that fails is called expired (narrowed)
+## A repeat that fails is called expired (open)
 
 **Found by** a tester, with `repeat_by_new_keys_is_called_expired`. A cancel has only the new tag, and a likeness needs the whole letter.
 
-**Fix.** A sender whose keys are not its name's first settles a refused keyed letter as `unknown`, if its log's clock showed under 7 days when it accepted that.
-That clock starts with the new machine, and 7 days is the longest deadline. No record or request changes its form, and the destination has no part in the rule. The models have no keys, and were not changed.
-
-**Tests.** `TestAFailedRepeatByNewKeysIsUnknown`, which fails without the fix, and `TestAShortAlertThatNewKeysRepeatAndCancelIsUnknown`. Both cases of the script now end as `unknown` on real processes.
-
-**Cost.** In those days every failed keyed letter is `unknown`, also one with a fresh key. Time spent switched off counts only with a date, and a log that starts again opens the window again.
-
-**Still open.**
-
-- A repeat after the window: `TestAFailedRepeatByNewKeysIsUnknownAfterAWeekToo`.
-- A long alert's names that expire with no letter: `TestALongAlertThatNewKeysRepeatAndCancelIsUnknown`. Their record can only say `expired`.
-- A shelved letter has no time of its own, so it goes by when its refusal comes. No test covers that path.
-
-**A failed guess.** The test first skipped the week by setting home's clock forward while it was off and its friends ran on. That did not end the window. It now switches the town off for a week.
+**Tried, and undone.** With 373bcc8e, a sender with new keys called every refused keyed letter of its first 7 days `unknown`. Both cases of the script then held.
+But that made fresh mail `unknown` in plain use, even alerts that had been given no key, as a new tester showed. It also widened what `unknown` means, and left later repeats and long alerts wrong.
 
 Two other fixes were weighed by reading, and not built.
 

@@ -220,7 +220,6 @@ func (s *shelf) hear(now time.Duration, d *destination, report letter.Report, a 
 	s.count(now, row, -1)
 	m.verdict = abandoned
 	if o.ledger.putFinal(row, m); verdict != abandoned { // that row stays, and the new one hides it
-		verdict = o.unlessRepeat(verdict, m, o.log.Clock(now)) // a row has no time of its own
 		m.verdict, m.filed, m.unsettled = verdict, false, &unsettled{}
 		o.index(m)
 		o.writeFinal(now, m)
