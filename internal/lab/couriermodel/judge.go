@@ -1,6 +1,9 @@
 package couriermodel
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A promise is named by what breaks it.
 type promise uint8
@@ -40,7 +43,8 @@ func (r *run) judgeRead(s *state, n number) {
 		l := s.from.letters[other]
 		s.breaks(outOfOrder, s.read[other] && offeredBefore(n, other))
 		mayArrive := !l.left && !s.to.repeats[other] || s.to.judge(other, item{take, l.era, l.blank}) == undecided
-		s.breaks(passedEarly, other < n && l.stage == open && mayArrive && !s.overdue[other] && s.trays[other] != shut && s.spent.images == 0)
+		passes := other < n && !slices.Contains(s.read[other+1:n], true) // or it was judged when it was passed
+		s.breaks(passedEarly, passes && l.stage == open && mayArrive && !s.overdue[other] && s.trays[other] != shut && s.spent.images == 0)
 	}
 	s.read[n] = true
 }
