@@ -11,3 +11,5 @@
 **Test.** `questions.test.js`. Two of its checks demanded the guess, and now give each question's mark.
 
 **Not taken.** Keeping the guess where only one first question has those words. That can be yesterday's, if today's never came.
+
+**What the fix broke.** A tester (a model) found that an answer to a repeat took the mark from a question with other words: `answer_to_another_question_takes_a_mark_away`. The page took such a pair to be in doubt, but a roll call has one text and one set of choices. It now says so, and `questions.test.js` checks that.

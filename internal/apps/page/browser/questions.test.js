@@ -123,9 +123,9 @@ test("no answer is shown to stand while another may have arrived after it", asyn
 });
 
 test("an answer is marked only where it is sure to count", async () => {
-  /** @type {(list: string, again?: string) => Promise<string>} */
-  const call = async (list, again = "") => {
-    const { id } = await ask("clinic", "POST", `alerts?ask=Yes,No&reply_to=${again}`, { list, body: btoa("Dry?") });
+  /** @type {(list: string, again?: string, text?: string) => Promise<string>} */
+  const call = async (list, again = "", text = "Dry?") => {
+    const { id } = await ask("clinic", "POST", `alerts?ask=Yes,No&reply_to=${again}`, { list, body: btoa(text) });
     while ((await ask("clinic", "GET", `alerts/${id}`)).delivered < 1);
     return id;
   };
@@ -133,6 +133,7 @@ test("an answer is marked only where it is sure to count", async () => {
   await call("clinic\nhome");
   await call("clinic", older);
   await call("clinic", older);
+  await call("clinic", "", "Hurt?");
   const page = await fresh("clinic");
   /** @type {(question: number, name: string, ...want: string[]) => Promise<void>} */
   const answer = async (question, name, ...want) => {
@@ -141,8 +142,9 @@ test("an answer is marked only where it is sure to count", async () => {
     await choices.getByRole("button", { name, pressed: true }).waitFor();
     assert.deepEqual(await marks(page), want);
   };
-  await answer(0, "Yes", "Yes", "", "", "");
-  await answer(1, "No", "Yes", "No", "", "");
-  await answer(2, "Yes", "Yes", "", "Yes", "Yes");
-  await answer(3, "No", "", "", "No", "No");
+  await answer(0, "Yes", "Yes", "", "", "", "");
+  await answer(1, "No", "Yes", "No", "", "", "");
+  await answer(2, "Yes", "Yes", "", "Yes", "Yes", "");
+  await answer(3, "No", "", "", "No", "No", "");
+  await answer(4, "Yes", "", "", "No", "No", "Yes");
 });

@@ -29,7 +29,8 @@ export const typedChoice = (question, text) => choiceIn(question, text) ?? choic
 function oneRollCall(a, b) {
   if (a.id === b.id) return true;
   if (!a.reply_to && !b.reply_to) return false;
-  return a.reply_to === b.reply_to && a.body === b.body && a.ask?.join() === b.ask?.join() ? true : undefined;
+  if (a.body !== b.body || a.ask?.join() !== b.ask?.join()) return false;
+  return a.reply_to === b.reply_to ? true : undefined;
 }
 
 /**
