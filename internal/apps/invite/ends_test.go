@@ -304,6 +304,25 @@ func TestAnOldBookRevivesNoWordThatWasTakenBack(t *testing.T) {
 	}
 }
 
+func TestAnOldBookWithdrawsNoLaterInvitation(t *testing.T) {
+	a, b := asked(Life)
+	old := a.file
+	a.End("b")
+	settle(a, b)
+	a.Invite("b", somewhere, Life)
+	settle(a, b)
+	a.putBack(old)
+	settle(a, b)
+	b.expect(t, client.InvitationReceived, 0)
+	b.Accept("a", somewhere)
+	settle(a, b)
+	a.expect(t, client.InvitationReceived, 0)
+	a.Accept("b", somewhere)
+	settle(a, b)
+	a.expect(t, client.InvitationFriends, 1)
+	b.expect(t, client.InvitationFriends, 1)
+}
+
 func TestAReceivedInvitationOutlastsItsBook(t *testing.T) {
 	a, b := asked(time.Hour)
 	run(20*time.Minute, a, b)

@@ -176,6 +176,8 @@ type facts struct {
 func (t *talk) follow(now time.Time, f facts) {
 	removed := t.Listed && !f.listed || t.Removals != f.removals
 	switch {
+	case f.takenBack && t.Stage == invited: // a second no would end a later invitation too
+		t.end(withdrawn, now)
 	case t.willing() && removed, f.takenBack:
 		t.no(now)
 	case t.Stage == friends && removed && (t.Owed != "" || t.Sent != ""): // the welcome may still be on its way
