@@ -3,6 +3,8 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/mail/mailbox"
 )
 
 func TestAFailedLetterWaitsForNoCourierThatNeverHadIt(t *testing.T) {
@@ -31,4 +33,27 @@ func TestAFailedLetterWaitsForNoCourierThatNeverHadIt(t *testing.T) {
 			w.become(resumption, "expired", second)
 		})
 	}
+}
+
+// The name has passed on and home has no date, so the clinic cannot tell whom the letters are for.
+func TestRefusedLettersOfOnePouchDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.CutPower("home")
+	w.StepClock("home", -40*365*24*time.Hour)
+	w.Start("home")
+	w.opens("home")
+	w.adds(firstAna, nil)
+	w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, nil, done) })
+	w.adds(secondAna, nil)
+	w.become(resumption, "delivered", w.write(0, "m0")...)
+	w.CutPower("clinic")
+	first, second := dueIn(byCourier("m1", 0), 24*time.Hour), dueIn(byCourier("m2", 0), 24*time.Hour)
+	first.Person, second.Person = "ana", "ana"
+	ids := w.entrusts(first, second)
+	w.turnOf("clinic", time.Minute)
+	w.Run(resumption)
+	w.Start("home")
+	w.become(resumption, "expired", ids...)
+	w.getsJust(secondAna)
 }

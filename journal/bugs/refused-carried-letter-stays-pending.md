@@ -11,6 +11,6 @@ carried letter was pending, and the refused letter was one.
 **Fix.** `Recall` remembers which letters were refused, and spares the pouches only for others. Leaving out just the letter in hand
 would let two refused letters wait for each other.
 
-**Test.** The script `refused_carried_letter_stays_pending.py`.
+**Test.** `TestRefusedLettersOfOnePouchDoNotWaitForEachOther` fails without the fix, and with one that leaves out just the letter in hand. The script `refused_carried_letter_stays_pending.py` plays one letter on real processes.
 
 **Cost.** An entry in memory for each such letter. No format changes.
