@@ -41,3 +41,18 @@ Each stays a known issue.
 | `expired` also waits while no friend of the sender can write. | A limit, by the argument for `delivered`. It now names both. |
 | History and pouches slow a catch-up again. | A known issue |
 | A friend that is given up while it sends keeps the rest for 5 minutes or more, and the node then closes again. That mail used to be lost. | It was only in the page on recovery. It is now a known issue: in the simulator, 29 of 40 letters still waited 30 s after the link was quick. |
+
+## Three later changes
+
+Another reader (a model) checked these, and wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| 065f3853: `TestASecondUnpackingRevivesNothing` waits for the old token's own line. | As strict. The fault and the last check are the same, and the token must now really have been revoked first. It no longer plays, by chance, a token that is replaced before the first register is saved. That was never its subject. |
+| a826fe2f: `judgeRead` judges a letter only when it is first passed. | It flags less, but loses no true breach. The first passing is judged as before, and a passed letter that is then read is still out of order. The old judge's counterexample is the false one that [the entry](bugs/three-surprises-of-the-model.md) describes. A narrower judge, which spares only a passed letter whose tray was emptied, holds in the same 434,176 states of that run. |
+| 61b4f9c3: the limit "No friend of the sender can write" names `expired`. | The limit stands, but **[its argument](bugs/delivered-behind-a-read-only-friend.md) did not cover `expired`.** Its second past is a letter that never left, of which `expired` can be true too. The pair below covers it. |
+
+The sender's only friend holds a letter, becomes read-only and restarts. In one past the destination takes the letter in time. In the other it comes on after the deadline, and refuses it.
+The destination then goes off, the friend restarts again, and the sender loses its disk. All that is in reach is the same in both.
+`expired` is false in the first past, and any other state takes back an `expired` that was shown in the second. A 503 breaks promise 2, as it does for `delivered`.
+`TestLimitLastCopyNothingShowsThatALetterWasRefusedWhileNoFriendCouldWrite` plays both. Nobody else has tried to refute this pair yet.

@@ -45,3 +45,29 @@ func TestALetterWithACopyDoesNotExpireWhileNoFriendCanStoreThat(t *testing.T) {
 		w.reads(resumption, "m2")
 	})
 }
+
+// So a sender that had said "expired" would have to take it back.
+func TestLimitLastCopyNothingShowsThatALetterWasRefusedWhileNoFriendCouldWrite(t *testing.T) {
+	bothWays(t, "arrived", func(t *testing.T, arrived bool) {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.Kill("clinic")
+		id, truth := w.accept(due("clinic", "m1", 2*time.Minute)).ID, "expired"
+		w.SetDiskFailing("h1", true)
+		if w.restart("h1"); arrived {
+			truth = "delivered"
+			w.Start("clinic")
+		}
+		if w.Run(3 * time.Minute); !arrived {
+			w.Start("clinic")
+		}
+		w.Run(time.Minute)
+		w.become(0, "unconfirmed", id)
+		w.each(w.Kill, "clinic", "home", "h1")
+		w.Wipe("home")
+		w.SetDiskFailing("h1", false)
+		w.each(w.Start, "home", "h1")
+		w.become(resumption, "unconfirmed", id)
+		w.Start("clinic")
+		w.become(resumption, truth, id)
+	})
+}
