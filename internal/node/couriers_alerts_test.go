@@ -51,3 +51,17 @@ func TestCouriersGetTheDeadlineOfACorrectedList(t *testing.T) {
 		w.reads(resumption, "boil")
 	})
 }
+
+func TestACorrectedListLeavesCouriersTheirPouch(t *testing.T) {
+	clinicIsOff(t, func(w *towns) {
+		first, corrected := urgentAlert("boil", 0), urgentAlert("boil", 1)
+		first.Deadline, corrected.Deadline, corrected.ID = time.Hour, time.Hour, "corrected"
+		id := w.entrustsAlert(first)
+		w.startAlert(corrected)
+		if got := w.carriage(id).Couriers; got != nil {
+			w.t.Fatalf("it says that %v have the later deadline", got)
+		}
+		w.turnOf("clinic", time.Second)
+		w.reads(resumption, "boil")
+	})
+}

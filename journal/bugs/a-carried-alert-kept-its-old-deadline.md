@@ -4,7 +4,7 @@
 
 **Cause.** A pouch is sealed anew when its plan changes, and a plan has no times.
 
-**Fix.** A later deadline takes the pouch back, [as a cancel does](a-cancelled-alert-stayed-with-its-courier.md). No courier is named until it has the new one.
+**Fix.** A later deadline has the pouch sealed anew. No courier is named until it has the new one. Taking the old one back first [left a gap](a-correction-took-mail-from-its-courier.md).
 A start gives such a letter its deadline again, and takes nothing back for that.
 
 **Cost.** A correction makes the pouch cross again.

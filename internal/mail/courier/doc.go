@@ -28,7 +28,7 @@
 // nodes near by, which may have its card. A transfer that is under way ends before that of a new pouch begins.
 //
 // A cancel first withdraws the old pouch from every courier that may have it (holders.go), and each of those from the couriers
-// that it names (onward.go). The other letters then go again (parts.go). A later deadline does the same.
+// that it names (onward.go). The other letters then go again (parts.go). A later deadline only replaces the pouch.
 //
 // # A courier that lies
 //

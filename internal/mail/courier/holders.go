@@ -97,6 +97,22 @@ func (s *sender) Outdated(now time.Duration, m *outbox.Letter) {
 	}
 }
 
+// Prolonged leaves couriers their pouch until the next replaces it. Until then they do not count as having that letter.
+func (s *sender) Prolonged(now time.Duration, m *outbox.Letter) {
+	if s.Stage(m) != outbox.Carried || s.log.Failing() {
+		return
+	}
+	e, before := s.errands[m.To()], m.Number()
+	before.Place -= min(1, before.Place)
+	s.discard(now, e, s.giver.drop)
+	for i, h := range e.holders {
+		e.noteFormer(h)
+		e.holders[i].upTo = mark.Min(h.upTo, before)
+	}
+	s.storeHolders(now, e, maillog.Small)
+	s.due.Hasten(e, now)
+}
+
 // void takes back every pouch for a name, as they have a letter that is outdated, or the name takes nothing from them.
 // The other letters are safe here, and go in the next.
 func (s *sender) void(now time.Duration, e *errand) {

@@ -158,7 +158,7 @@ func (s *sender) open(now time.Duration) {
 		}
 		s.withdrawVoid(now, e)
 	}
-	for _, m := range s.outdated { // one that is pending has only been given its deadline again
+	for _, m := range s.outdated {
 		if e := s.errands[m.To()]; !m.Pending() && s.Stage(m) == outbox.Carried && !e.voided {
 			s.void(now, e)
 		}

@@ -215,7 +215,7 @@ func (d Door) Prompt(m *Letter) {
 // Extend gives a pending letter a deadline, if that is later, and any urgency. It writes nothing.
 func (d Door) Extend(now time.Duration, m *Letter, due time.Duration, urgent bool) {
 	if m.due < due {
-		d.o.carrier.Outdated(now, m)
+		d.o.carrier.Prolonged(now, m)
 		m.due = due
 		d.o.deadlines.Set(m, due)
 	}
