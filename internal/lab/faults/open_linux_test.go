@@ -40,6 +40,29 @@ var open = map[string][]string{
 	"Commands cannot reach a node of 9ca07a8 through a tunnel": {
 		"command_refuses_a_node_it_used_to_reach",
 	},
+	"A reload under an old copy of the folder can revive what you revoked": {
+		"todays_copy_unpacked_before_a_reload_revives_token_and_forward",
+		"reload_in_the_first_run_after_the_upgrade_revives_tokens",
+	},
+	"A withdrawn invitation can still be accepted": {
+		"old_folder_and_later_words_on_an_invitation:covered",
+	},
+	"A removed person's sent texts can come back to the disk": {
+		"removed_persons_sent_texts_return_to_the_disk",
+	},
+	"A restore can forget an answer to an invitation": {
+		"old_folder_and_later_words_on_an_invitation:declined",
+		"old_folder_and_later_words_on_an_invitation:accepted",
+	},
+	"Cancelling a roll call's repeat leaves a repeat of that repeat": {
+		"correction_sent_again_skips_a_name:repeat",
+	},
+	"A removed reader can come back and keep mail from being freed": {
+		"trim_brings_a_removed_reader_back",
+	},
+	"A cancelled correction stays cancelled if you send it again": {
+		"correction_sent_again_skips_a_name",
+	},
 }
 
 // pastLimits demand the side of a limit that docs/promises.md has not taken. Each must report the side that it has.
