@@ -50,6 +50,9 @@ var open = map[string][]string{
 	"A removed person's sent texts can come back to the disk": {
 		"removed_persons_sent_texts_return_to_the_disk",
 	},
+	"An old copy of the folder can show an invitation that was answered": {
+		"old_folder_and_later_words_on_an_invitation",
+	},
 	"A restore can forget an answer to an invitation": {
 		"old_folder_and_later_words_on_an_invitation:declined",
 		"old_folder_and_later_words_on_an_invitation:accepted",
