@@ -111,3 +111,20 @@ func BenchmarkPageOf40000Nodes(b *testing.B) {
 		b.ReportMetric(float64(len(html(b, s, &report.Report{}))), "bytes")
 	}
 }
+
+func TestThePageExplainsLateAndUnfinishedResumes(t *testing.T) {
+	windows := []report.Window{{P50Ms: 7, P99Ms: 9}, {FromS: 10, P50Ms: 7, P99Ms: report.Never}}
+	page := html(t, ring(3), &report.Report{ResumeMaxTimelyS: new(report.Never), ResumeMaxOwedS: new(1.5), Windows: windows})
+	for _, want := range []string{"PASS", "<dd>unfinished</dd>", "<dd>1.5 s</dd>", "broke no promise", ">never</text>"} {
+		if !strings.Contains(page, want) {
+			t.Errorf("the page lacks %q", want)
+		}
+	}
+	if strings.Contains(page, "100,000") {
+		t.Error("a delay that never ended is drawn as a figure")
+	}
+	page = html(t, ring(3), &report.Report{ResumeMaxTimelyS: new(40.0), Violations: report.Violations{LateResume: 1}})
+	if !strings.Contains(page, "late_resume means that") || strings.Contains(page, "broke no promise") {
+		t.Error(page)
+	}
+}

@@ -14,6 +14,7 @@ type Axis struct {
 	Label   string
 	Log     bool
 	Reaches float64 // if set, a linear axis covers this too
+	Never   float64 // if set, values from this up stand for something that did not happen, and get a tick past the scale
 }
 
 // Values beyond these are not figures of any run, and would overflow a scale.
@@ -27,6 +28,7 @@ type scale struct {
 	low, high float64
 	from, to  float64
 	ticks     []tick
+	never     float64 // see Axis.Never
 }
 
 type tick struct {
@@ -34,7 +36,23 @@ type tick struct {
 	Label string
 }
 
+// neverBand is the share of an axis that lies between its scale and the tick for Axis.Never.
+const neverBand = 0.12
+
 func (a Axis) fit(values []float64, from, to float64) scale {
+	if a.Never == 0 || slices.Max(values) < a.Never {
+		return a.fitFigures(values, from, to)
+	}
+	figures := slices.DeleteFunc(slices.Clone(values), func(v float64) bool { return v >= a.Never })
+	var s scale
+	if len(figures) > 0 {
+		s = a.fitFigures(figures, from, to-neverBand*(to-from))
+	}
+	s.never, s.ticks = a.Never, append(s.ticks, tick{to, "never"})
+	return s
+}
+
+func (a Axis) fitFigures(values []float64, from, to float64) scale {
 	marks := linearMarks(max(a.Reaches, slices.Max(values)))
 	if a.Log {
 		marks = logMarks(slices.Min(values), slices.Max(values))
@@ -47,6 +65,9 @@ func (a Axis) fit(values []float64, from, to float64) scale {
 }
 
 func (s scale) pixel(v float64) float64 {
+	if s.never > 0 && v >= s.never {
+		return s.ticks[len(s.ticks)-1].Pixel
+	}
 	share := v / s.high
 	if s.log {
 		share = math.Log(v/s.low) / math.Log(s.high/s.low)

@@ -73,7 +73,7 @@ func TestLatencyAndState(t *testing.T) {
 	for _, l := range slices.Concat(Latency([]Named[report.Report]{{"a", large}}).Lines, State([]Named[report.Report]{{"a", large}, {"a", small}}).Lines) {
 		got = append(got, l.Points)
 	}
-	if want := [][]Point{{{15, 100_000}}, {{15, 7}}, {{100, 10}, {400, 30}}, {{100, 10}, {400, 20}}}; !reflect.DeepEqual(got, want) {
+	if want := [][]Point{{{15, report.Never}}, {{15, 7}}, {{100, 10}, {400, 30}}, {{100, 10}, {400, 20}}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -19,15 +19,14 @@ type Named[T any] struct {
 
 const halfWindowS = 5
 
-// Latency shows the p99 and the median of each ten seconds. A delay that never ended is drawn as 100 s.
+// Latency shows the p99 and the median of each ten seconds.
 func Latency(reports []Named[report.Report]) Chart {
-	const longestMs = 100_000
-	c := Chart{Title: "Latency through the run", X: Axis{Label: "Time of sending (s)"}, Y: Axis{Label: "Delay (ms)", Log: true}}
+	c := Chart{Title: "Latency through the run", X: Axis{Label: "Time of sending (s)"}, Y: Axis{Label: "Delay (ms)", Log: true, Never: report.Never}}
 	for i, r := range reports {
 		p99, p50 := Line{Name: r.Name + ", p99", Group: i}, Line{Name: r.Name + ", median", Group: i, Dashed: true}
 		for _, w := range r.Run.Windows {
-			p99.Points = append(p99.Points, Point{w.FromS + halfWindowS, min(w.P99Ms, longestMs)})
-			p50.Points = append(p50.Points, Point{w.FromS + halfWindowS, min(w.P50Ms, longestMs)})
+			p99.Points = append(p99.Points, Point{w.FromS + halfWindowS, w.P99Ms})
+			p50.Points = append(p50.Points, Point{w.FromS + halfWindowS, w.P50Ms})
 		}
 		c.Lines = append(c.Lines, p99, p50)
 	}

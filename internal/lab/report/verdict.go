@@ -55,7 +55,7 @@ func (r *Report) Summary() string {
 		some(r.Erased, "erased"), some(r.Skipped, "skipped"))
 	line("Limits", r.limitCounts()...)
 	line("Speed", figure("%.2f%% within 2 s", r.OnTime, 100), wait("median", r.P50Ms, "%.0f ms"),
-		wait("p99", r.P99Ms, "%.0f ms"), wait("slowest resume", r.ResumeMaxTimelyS, "%.1f s"))
+		wait("p99", r.P99Ms, "%.0f ms"), labelled("slowest resume", resume(r.ResumeMaxTimelyS)), labelled("without waits for a friend", r.owedResume()))
 	line("Floor", floor("median", r.FloorP50Ms, r.P50Ms), floor("p99", r.FloorP99Ms, r.P99Ms))
 	line("Routes", figure("stretch %.2f", r.Stretch, 1), figure("%.1f hops", r.HopsMean, 1),
 		figure("%.0f fields a node", r.FieldsMean, 1), figure("%.2f copies a message", r.CopiesPerMessage, 1))
@@ -79,9 +79,33 @@ func (r *Report) KeyFigures() []Figure {
 		{"Median", delay(r.P50Ms, "%.0f ms")},
 		{"Within 2 s", figure("%.2f%%", r.OnTime, 100)},
 		{fmt.Sprintf("Delivered, of %d", r.Offered), fmt.Sprint(r.Delivered)},
-		{"Slowest resume", delay(r.ResumeMaxTimelyS, "%.1f s")},
+		{"Slowest resume", resume(r.ResumeMaxTimelyS)},
+		{"The same, without waits for a friend", r.owedResume()},
 		{"Busiest link", figure("%.1f%%", r.BusiestLink, 100)},
 	}, func(f Figure) bool { return f.Value == "" })
+}
+
+// resume does not say never: the run ended or the message expired first, and that may be within the promise.
+func resume(seconds *float64) string {
+	if seconds != nil && *seconds >= Never {
+		return "unfinished"
+	}
+	return figure("%.1f s", seconds, 1)
+}
+
+// owedResume is empty unless the slowest resume waited for a friend.
+func (r *Report) owedResume() string {
+	if owed := resume(r.ResumeMaxOwedS); owed != resume(r.ResumeMaxTimelyS) {
+		return owed
+	}
+	return ""
+}
+
+func labelled(label, value string) string {
+	if value == "" {
+		return ""
+	}
+	return label + " " + value
 }
 
 func (e Example) String() string {
