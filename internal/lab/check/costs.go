@@ -109,6 +109,13 @@ func (j *judge) measureNodes() {
 	for name, count := range m.Counts {
 		r.Counts[name] += count
 	}
+	perMessage := func(key string) *float64 {
+		if count, counted := m.Counts[key]; counted {
+			return ratio(count, float64(r.Accepted))
+		}
+		return nil
+	}
+	r.CommitsPerMessage, r.SyncsPerMessage = perMessage(history.CountCommits), perMessage(history.CountSyncs)
 	if r.FalseLinkDeaths = m.FalseLinkDeaths; m.Settle != nil {
 		r.SettleS = new(m.Settle.Seconds())
 	}

@@ -79,6 +79,9 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 			index("row", row, len(s.Traffic))
 		}
 	}
+	for _, node := range h.Measures.Stalling {
+		index("node", node, len(s.Nodes))
+	}
 	for _, f := range h.Measures.Flows {
 		index("link", f.Link, len(s.Links))
 	}

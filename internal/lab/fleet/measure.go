@@ -38,6 +38,7 @@ func (r *run) measure(ctx context.Context) history.Measures {
 	}
 	r.countRelay("")
 	var mu sync.Mutex
+	var commits uint64
 	_ = r.each(func(m *member) error {
 		m.noticeCrash()
 		process := m.process()
@@ -45,10 +46,12 @@ func (r *run) measure(ctx context.Context) history.Measures {
 		mu.Lock()
 		defer mu.Unlock()
 		measures.Processes = append(measures.Processes, process)
+		commits += m.commits()
 		measures.Nodes = append(measures.Nodes, node)
 		*measures.FalseLinkDeaths += r.falseDeaths(m.node, deaths)
 		return nil
 	})
+	r.counts[history.CountCommits] = float64(commits)
 	r.counts[countCrashes] = float64(r.crashes.Load())
 	r.counts[countSurprises] = float64(r.surprises.Load())
 	measures.Counts = maps.Clone(r.counts)

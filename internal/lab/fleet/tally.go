@@ -70,6 +70,16 @@ func (m *member) process() history.Process {
 	return p
 }
 
+// commits counts the node's writes since time 0, as far as account has heard of them.
+func (m *member) commits() (count uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, b := range m.boots {
+		count += b.tally.last.Store.Commits - b.tally.first.Store.Commits
+	}
+	return count
+}
+
 // account is what the node has said of itself since time 0, and how often it gave up the link to each friend.
 func (m *member) account(ctx context.Context) (n history.Node, deaths map[string]int) {
 	n, deaths = history.Node{Node: m.node}, map[string]int{}

@@ -20,10 +20,17 @@ type Measures struct {
 	Settle          *time.Duration `json:"settle_ns,omitempty"`         // from the cold start until time 0
 	FalseLinkDeaths *int           `json:"false_link_deaths,omitempty"` // links given up while they worked
 	Watches         []Watch        `json:"watches,omitempty"`
-	Disks           *Disks         `json:"disks,omitempty"` // only the simulator can read them
+	Disks           *Disks         `json:"disks,omitempty"`    // only the simulator can read them
+	Stalling        []int          `json:"stalling,omitempty"` // the nodes whose disks were made to stall
 	// Counts are any further totals. They add up across machines, and appear in the report under "counts".
 	Counts map[string]float64 `json:"counts,omitempty"`
 }
+
+// The keys in Counts for the nodes' writes. Only the simulator counts syncs.
+const (
+	CountCommits = "commits"
+	CountSyncs   = "syncs"
+)
 
 // A Watch says until when the clients of some nodes were sure to see what those had for them. A node that is in none was
 // watched until the history's End.
@@ -159,6 +166,7 @@ func (m *Measures) merge(other Measures) {
 	m.Load = append(m.Load, other.Load...)
 	m.Stretch = append(m.Stretch, other.Stretch...)
 	m.Watches = append(m.Watches, other.Watches...)
+	m.Stalling = append(m.Stalling, other.Stalling...)
 	m.Disks = cmp.Or(m.Disks, other.Disks)
 	m.Settle = combine(m.Settle, other.Settle, func(a, b time.Duration) time.Duration { return max(a, b) })
 	m.FalseLinkDeaths = combine(m.FalseLinkDeaths, other.FalseLinkDeaths, func(a, b int) int { return a + b })

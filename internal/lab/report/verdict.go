@@ -61,6 +61,8 @@ func (r *Report) Summary() string {
 		figure("%.0f fields a node", r.FieldsMean, 1), figure("%.2f copies a message", r.CopiesPerMessage, 1))
 	line("Links", figure("the busiest %.1f%% used", r.BusiestLink, 100),
 		figure("%.0f control bytes a second", r.ControlBytesPerLinkS, 1))
+	line("Disks", figure("%.1f commits a message", r.CommitsPerMessage, 1), figure("%.1f syncs", r.SyncsPerMessage, 1),
+		labelled("between those that never stall:", r.BetweenSteadyDisks.delays()))
 	line("Process", figure("%.1f MiB private", r.PrivateMiBMean, 1), figure("%.1f at most", r.PrivateMiBPeak, 1),
 		figure("the largest changing by %+.1f a minute", r.PrivateMiBMaxPerMin, 1), figure("%.2f ms of CPU a second", r.CPUMsPerNodeS, 1))
 	line("Cores", figure("%.0f%% busy at first", r.LoadFirst20s, 100), figure("%.0f%% in the worst 20 s", r.LoadWorst20s, 100),
@@ -99,6 +101,14 @@ func (r *Report) owedResume() string {
 		return owed
 	}
 	return ""
+}
+
+// delays is empty if there are none.
+func (g *Group) delays() string {
+	if g == nil || g.Eligible == 0 {
+		return ""
+	}
+	return wait("median", g.P50Ms, "%.0f ms") + ", " + wait("p99", g.P99Ms, "%.0f ms")
 }
 
 func labelled(label, value string) string {

@@ -28,10 +28,10 @@ func (s *station) tap(h node.Hop) {
 	}
 }
 
-func (s *station) tapSync() {
+func (s *station) tapSync(ends time.Duration) {
 	if p := s.net.play; p != nil && s.net.options.FollowAll {
 		at := s.shard.now - p.origin
-		s.shard.syncs = append(s.shard.syncs, breakdown.Sync{Node: s.index, Began: at, Ended: at + syncTime})
+		s.shard.syncs = append(s.shard.syncs, breakdown.Sync{Node: s.index, Began: at, Ended: ends - p.origin})
 	}
 }
 
@@ -122,7 +122,8 @@ func (t *traveller) take(h *hop) {
 	spent, cause := h.at-t.at, breakdown.Queue
 	switch {
 	case h.Step == relay.Escorted:
-		t.Spent[breakdown.Synced], spent = t.Spent[breakdown.Synced]+syncTime, spent-syncTime
+		commit := h.station.net.options.Disks.commitTime()
+		t.Spent[breakdown.Synced], spent = t.Spent[breakdown.Synced]+commit, spent-commit
 		fallthrough
 	case h.Step == relay.Came:
 		l := h.station.portTo(h.Friend).link

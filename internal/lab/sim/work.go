@@ -3,6 +3,8 @@ package sim
 import (
 	"strings"
 
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
 )
 
@@ -11,6 +13,7 @@ type work struct {
 	packets [report.Kinds]uint64 // by what most of their bytes were for
 	wakeUps [turnComes]uint64    // by the event that woke the node
 	commits uint64
+	syncs   uint64 // that the real store would make
 
 	idleAlarms uint64 // those after which nothing was sent or written
 	idleSoFar  bool   // the present wake-up is counted among them
@@ -35,9 +38,10 @@ func (w *work) send(spent report.Bytes) {
 	}
 }
 
-func (w *work) commit() {
+func (w *work) commit(write disk.Write) {
 	w.act()
 	w.commits++
+	w.syncs += uint64(write.Syncs())
 }
 
 func (w *work) addTo(counts map[string]float64) {
@@ -48,5 +52,6 @@ func (w *work) addTo(counts map[string]float64) {
 	counts["wake_ups_alarm"] += float64(w.wakeUps[alarmRings])
 	counts["wake_ups_alarm_idle"] += float64(w.idleAlarms)
 	counts["wake_ups_sync"] += float64(w.wakeUps[syncEnds])
-	counts["commits"] += float64(w.commits)
+	counts[history.CountCommits] += float64(w.commits)
+	counts[history.CountSyncs] += float64(w.syncs)
 }
