@@ -20,6 +20,7 @@ func TestTheFoldersOfTheLastReleasesOpenWhole(t *testing.T) {
 	t.Run("843aa44", func(t *testing.T) { opensWhole(t, fixture.Format2Last) })
 	t.Run("891f273", func(t *testing.T) { opensWhole(t, fixture.Format3) })
 	t.Run("9ca07a8", func(t *testing.T) { opensWhole(t, fixture.Format4) })
+	t.Run("0c78beb7", func(t *testing.T) { opensWhole(t, fixture.Format5) })
 }
 
 func opensWhole(t *testing.T, folders fixture.Town) {

@@ -17,7 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-// Formats 2 and 3 need no conversion. These tests see that it stays so.
+// Formats 2 to 5 need no conversion. These tests see that it stays so.
 
 type townMaker func(t *testing.T, seed int) town
 
@@ -27,6 +27,7 @@ func eachRelease(t *testing.T, test func(t *testing.T, newTown townMaker)) {
 	t.Run("843aa44", func(t *testing.T) { test(t, format2(t, fixture.Format2Last)) })
 	t.Run("891f273", func(t *testing.T) { test(t, format2(t, fixture.Format3)) })
 	t.Run("9ca07a8", func(t *testing.T) { test(t, format2(t, fixture.Format4)) })
+	t.Run("0c78beb7", func(t *testing.T) { test(t, format2(t, fixture.Format5)) })
 }
 
 // format2 opens a fixture's stores, and returns a way to make towns that have what is in them.
@@ -94,8 +95,8 @@ func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
 			w.start(all...)
 			w.expectEverything(100)
 			stopped := mail.Expired
-			// Its destination has lost a disk too, and only format 4 keeps a clock to show that this was before the letter.
-			if name == shelter && path.Base(t.Name()) != "9ca07a8" {
+			// Its destination has lost a disk too, and only formats from 4 on keep a clock to show that this was before the letter.
+			if name == shelter && !slices.Contains([]string{"9ca07a8", "0c78beb7"}, path.Base(t.Name())) {
 				stopped = mail.Unknown
 			}
 			w.expectFate([]string{w.story.Stopped}, mail.Failed, stopped)

@@ -13,17 +13,19 @@ import (
 
 // The programs of every format refuse a data/ with a store-*.db that they do not know.
 const (
-	// DirName is the folder of the logs. Formats 3 to 5 only add to format 2, so they keep that folder, and no store
+	// DirName is the folder of the logs. Formats 3 to 6 only add to format 2, so they keep that folder, and no store
 	// from format 2 on needs a conversion.
 	DirName = "store-2.db"
 	// FormatFile is an empty file beside that folder, which keeps the programs of earlier formats out. Its name carries
 	// the version, where no damage can change it.
-	FormatFile = "store-5.db"
+	FormatFile = "store-6.db"
 
-	format4 = "store-4.db"
 	format3 = "store-3.db"
 	format1 = "store-1.db"
 )
+
+// earlierFormatFiles had the place of FormatFile.
+var earlierFormatFiles = []string{format3, "store-4.db", "store-5.db"}
 
 // ErrFormat1 says that data/ holds only a store of format 1. [Build] installs its conversion.
 var ErrFormat1 = errors.New("the store is of format 1, and has not been converted")
@@ -40,7 +42,7 @@ func checkFormat(data string) error {
 	}
 	for _, entry := range entries {
 		name := entry.Name()
-		if store, _ := filepath.Match("store-*.db", name); store && !slices.Contains([]string{format1, DirName, format3, format4, FormatFile}, name) {
+		if store, _ := filepath.Match("store-*.db", name); store && !slices.Contains(append([]string{format1, DirName, FormatFile}, earlierFormatFiles...), name) {
 			return fmt.Errorf("%s is in a format that this program does not read: run the version that wrote it", filepath.Join(data, name))
 		}
 	}
@@ -52,14 +54,20 @@ func checkFormat(data string) error {
 
 // hasFormatFile reports whether a program of format 3 or later has run on a data/.
 func hasFormatFile(data string) bool {
-	return exists(filepath.Join(data, FormatFile)) || exists(filepath.Join(data, format4)) || exists(filepath.Join(data, format3))
+	return len(formatFiles(data)) > 0
+}
+
+// formatFiles lists those that a data/ has, the earliest first.
+func formatFiles(data string) []string {
+	all := slices.Concat(earlierFormatFiles, []string{FormatFile})
+	return slices.DeleteFunc(all, func(name string) bool { return !exists(filepath.Join(data, name)) })
 }
 
 // markFormat comes before anything of this format is written. It needs no block, and an inode only if there is no file
-// of format 3 or 4 to rename. A disk that has no inode left gives up a file that the node can make again.
+// of an earlier format to rename. A disk that has no inode left gives up a file that the node can make again.
 func (f files) markFormat() error {
 	data := filepath.Dir(f.dir)
-	for _, name := range []string{format3, format4} {
+	for _, name := range earlierFormatFiles {
 		if earlier := filepath.Join(data, name); exists(earlier) {
 			f.rename(earlier, filepath.Join(data, FormatFile)) // if that fails, both files stay
 		}

@@ -39,11 +39,11 @@ func (r *rig) expectReleased(more int) {
 	}
 }
 
-// refusedByReleases is the check that 9ca07a8 makes before it opens a store. The releases before it know fewer names.
+// refusedByReleases is the check that 0c78beb7 makes before it opens a store. The releases before it know fewer names.
 func refusedByReleases(node string) bool {
 	stores, _ := filepath.Glob(filepath.Join(node, folder.DataDir, "store-*.db"))
 	return slices.ContainsFunc(stores, func(path string) bool {
-		return !slices.Contains([]string{"store-1.db", "store-2.db", "store-3.db", "store-4.db"}, filepath.Base(path))
+		return !slices.Contains([]string{"store-1.db", "store-2.db", "store-3.db", "store-4.db", "store-5.db"}, filepath.Base(path))
 	})
 }
 
@@ -71,10 +71,10 @@ func TestEarlierReleasesAreKeptOut(t *testing.T) {
 func TestAPowerCutAtEveryStepOfTheUpgrade(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for n := range 3 * seeds {
+	for n := range uint64(1+len(earlierFormatFiles)) * seeds {
 		node := released(t, t.TempDir())
 		if n >= seeds {
-			must(t, os.WriteFile(filepath.Join(node, folder.DataDir, []string{format3, format4}[n/seeds-1]), nil, 0o600))
+			must(t, os.WriteFile(filepath.Join(node, folder.DataDir, earlierFormatFiles[n/seeds-1]), nil, 0o600))
 		}
 		p := newPlatter(n%seeds, node)
 		must(t, filepath.WalkDir(node, func(path string, entry fs.DirEntry, err error) error {
