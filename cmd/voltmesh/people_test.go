@@ -173,23 +173,25 @@ func TestAPersonSeesAndCancelsOnlyWhatSheSentAndHasOnlyHerShare(t *testing.T) {
 	}
 }
 
-func TestMailForNobodyGoesToTheOwnerAndItsSenderIsToldOnce(t *testing.T) {
+func TestMailForNobodyGoesToNobodyAndItsSenderIsTold(t *testing.T) {
 	t.Parallel()
 	members, ctx := line(t, 2), t.Context()
 	home, shelter := members[0], members[1]
 	eve := home.withToken(home.do("person", "add", "eve"))
-	id := home.do("send", "--person", "eve", "ana@"+shelter.name, "stray", "--wait")
-	const notice = "This node had no person called ana when you wrote, or that person has left since. Your message went to the node's owner."
-	if m := holdsJust(t, eve, notice).Messages[0]; m.ReplyTo != id {
-		t.Errorf("the notice is %+v", m)
-	}
-	holdsJust(t, shelter.withToken(shelter.do("person", "add", "ana")))
+	home.refuses("there is no such person at "+shelter.name, "send", "--person", "eve", "ana@"+shelter.name, "stray", "--wait")
+	shelter.refuses("has no person of that name", "send", "ana@"+shelter.name, "from her own node")
+	ana := shelter.withToken(shelter.do("person", "add", "ana"))
 	shelter.reopen(func() {})
-	shelter.expectInbox("[for ana] eve@node-0: stray")
-	check(t, shelter.api.Ack(ctx, holdsJust(t, shelter.api, "stray").Cursor))
-	shelter.do("send", "eve@"+home.name, "last", "--wait")
-	holdsJust(t, eve, notice, "last")
-	holdsJust(t, home.api)
+	home.reopen(func() {})
+	eventually(t, "the outcome", func() bool {
+		page, err := eve.Outcomes(ctx, "", 0)
+		return err == nil && slices.ContainsFunc(page.Outcomes, func(o client.Outcome) bool { return o.Reason == client.Expired && o.NoSuchPerson })
+	})
+	home.do("send", "--person", "eve", "ana@"+shelter.name, "again", "--wait")
+	holdsJust(t, ana, "again")
+	for _, nobody := range []*client.Client{shelter.api, home.api, eve} {
+		holdsJust(t, nobody)
+	}
 }
 
 func TestForwardsAndStreamsGetOnlyTheMailThatTheyAreFor(t *testing.T) {

@@ -32,6 +32,7 @@ var causes = []struct {
 	{ErrNoWiFi, http.StatusConflict, "no_wifi", 0},
 	{mail.ErrDiskFull, http.StatusInsufficientStorage, "disk_full", 0},
 	{mail.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large", 0},
+	{mail.ErrNoSuchAddressee, http.StatusBadRequest, "no_such_person", 0},
 	{mail.ErrBadOffer, http.StatusBadRequest, "bad_request", 0},
 	{mail.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},
 	{mail.ErrBadCursor, http.StatusBadRequest, "bad_cursor", 0},

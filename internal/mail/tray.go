@@ -2,6 +2,7 @@ package mail
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -12,7 +13,7 @@ type Tray uint64
 const (
 	// OwnTray has the node's own mail.
 	OwnTray Tray = iota
-	// MarkedTray is the part of that which answers a message, or names a person whom the node does not have.
+	// MarkedTray is the part of that which answers a message. Up to 0c78beb7, mail for a person whom the node did not have went there too.
 	MarkedTray
 	// PorterTray has what porters write to each other. It is kept apart and limited as a person's is.
 	PorterTray
@@ -42,7 +43,9 @@ type Person struct {
 // Errors about people.
 var (
 	ErrNoSuchPerson = errors.New("this node has no such person")
-	ErrNotAdded     = errors.New("the person cannot be added")
+	// ErrNoSuchAddressee refuses a letter for a person at this very node. ErrNoSuchPerson is about the one who calls.
+	ErrNoSuchAddressee = fmt.Errorf("%w: this node has no person of that name", ErrBadOffer)
+	ErrNotAdded        = errors.New("the person cannot be added")
 )
 
 // TrayStatus is the part of a [Status] that is one person's.

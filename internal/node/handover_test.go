@@ -36,12 +36,11 @@ func TestALetterReachesNoWrongHolderOfANameWhateverTheClocksSay(t *testing.T) {
 					w.StepClock(end, step)
 					w.each(w.Start, everyone...)
 					w.Run(2 * resumption)
-					right, wrong := len(w.emptiesTray(mail.Person{})), len(w.emptiesTray(secondAna))
-					if forSecond {
-						right, wrong = wrong, right
-					}
-					if state := w.state(id); wrong > 0 || state != []string{"expired", "delivered"}[right] || step == 0 && right == 0 {
-						t.Errorf("the letter is %s, and is %d times in the right hands and %d in the wrong", state, right, wrong)
+					owners, hers, outcome := len(w.emptiesTray(mail.Person{})), len(w.emptiesTray(secondAna)), w.outcomeOf(id)
+					arrives, gone := forSecond && hers == 1, !forSecond && outcome.NoSuchPerson
+					if want := map[bool]string{false: "expired", true: "delivered"}[arrives]; owners > 0 || hers > 0 && !arrives || w.state(id) != want ||
+						outcome.NoSuchPerson && forSecond || step == 0 && !arrives && !gone {
+						t.Errorf("the letter is %+v; the owner has %d, and the second Ana %d", outcome, owners, hers)
 					}
 					w.getsJust(secondAna, w.accept(forPerson("ana", "m2", 0)).ID)
 				})

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/apps/people"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
@@ -126,16 +125,16 @@ func TestCarriedMailForAFullTrayWaitsIfItHoldsUpNoOther(t *testing.T) {
 	w.become(resumption, "delivered", ids...)
 }
 
-// repliesToAStray has the clinic answer, by couriers, a carried letter for a person whom it does not have.
-func repliesToAStray(t *testing.T, first func(*node.Node, time.Duration)) {
+func TestCouriersCarryAReplyToACarriedLetter(t *testing.T) {
+	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
+	w.adds(firstAna, nil)
 	w.CutPower("clinic")
-	stray := byCourier("m1", 0)
-	stray.Person = "anna"
-	w.entrusts(stray)
+	letter := byCourier("m1", 0)
+	letter.Person = firstAna.Name
+	w.entrusts(letter)
 	w.turnOf("clinic", time.Minute)
 	w.Run(resumption)
-	w.Do("clinic", first)
 	carried := w.carrying()
 	if w.Run(handOver); w.carrying() != carried {
 		t.Fatal("couriers have mail that nobody has asked them to carry")
@@ -151,14 +150,4 @@ func repliesToAStray(t *testing.T, first func(*node.Node, time.Duration)) {
 	w.within(resumption, "the reply", func() bool {
 		return slices.ContainsFunc(w.Inbox("home"), func(m sim.Received) bool { return m.ID == reply.ID })
 	})
-}
-
-func TestCouriersCarryAReplyToACarriedLetter(t *testing.T) {
-	t.Parallel()
-	repliesToAStray(t, func(*node.Node, time.Duration) {})
-}
-
-func TestTheNoticeOfNoSuchPersonKeepsNoMailFromCouriers(t *testing.T) {
-	t.Parallel()
-	repliesToAStray(t, func(n *node.Node, now time.Duration) { new(people.Clerk).Tell(n, now) })
 }

@@ -67,6 +67,7 @@ func TestOnlyAPorterWritesToAPorterWhoIsNoReaderOfTheNode(t *testing.T) {
 		for _, from := range []string{"", "ana", mail.Porter} {
 			net.Send("home", mail.Offer{To: "shelter", Fields: mail.Fields{Person: mail.Porter, FromPerson: from}, Body: []byte("yes")})
 		}
+		net.Send("home", mail.Offer{To: "shelter", Body: []byte("for the owner")})
 		net.Run(3 * time.Second)
 		takes := func(tray mail.Tray, want int) {
 			net.Do("shelter", func(n *node.Node, now time.Duration) { n.Tray(tray).Inbox(now, "", 10) })
@@ -79,7 +80,7 @@ func TestOnlyAPorterWritesToAPorterWhoIsNoReaderOfTheNode(t *testing.T) {
 			})
 		}
 		if takes(mail.PorterTray, 1); ownerReads {
-			takes(mail.OwnTray, 2)
+			takes(mail.OwnTray, 1)
 		}
 		net.Do("shelter", func(n *node.Node, now time.Duration) {
 			readers.Of(n).Add(now, "hook", func(error) {})

@@ -345,22 +345,6 @@ func TestALetterThatHasWaitedForRoomKeepsItsPlaceInTheOutbox(t *testing.T) {
 	}
 }
 
-func TestAFullPersonsNoticeOutlastsARestart(t *testing.T) {
-	t.Parallel()
-	for _, from := range []identity.Name{"home", "clinic"} {
-		w := withAFullPerson(t, 1)
-		for range 4 {
-			w.accept(forPerson("ana", "a", 0))
-			w.Run(time.Second)
-		}
-		notice := forPerson("ana", "nobody", 0)
-		notice.Author, notice.IdempotencyKey = mail.MarkedTray, "notice"
-		if err := w.try(from, notice).Err; err != nil {
-			t.Errorf("%s keeps it only in memory: %v", from, err)
-		}
-	}
-}
-
 func TestFullPeopleAtOneNameLeaveRoomForOtherNames(t *testing.T) {
 	t.Parallel()
 	w := &towns{Network: settledWith(t, sim.Options{Seed: 1, Memory: 2 << 20}, cable("home", "clinic", ms, 100_000), cable("home", "h1", ms, 100_000)), t: t}

@@ -19,6 +19,7 @@ export interface Entry {
   cancelled?: boolean; // set by the page, from a later entry
   state?: "delivered" | "failed";
   reason?: "expired" | "unconfirmed" | "unknown";
+  no_such_person?: boolean;
 }
 
 export interface ConversationPage {

@@ -1,3 +1,4 @@
+// Package people keeps the notes of a node's people apart. Like the node, it has no clock or I/O.
 package people
 
 import (

@@ -31,7 +31,7 @@ func plain(v letter.Verdict) letter.Verdict {
 	if shelved(v) {
 		return abandoned
 	}
-	return v
+	return withoutCause(v)
 }
 
 // leftIn is the era that goes with shelvedInEra, and otherwise 0.

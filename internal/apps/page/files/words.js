@@ -87,14 +87,18 @@ export function obstacle(to, waitingFor) {
 }
 
 /**
- * @param {Pick<Entry, "reason" | "cancelled" | "with"> & { state?: string }} message one that was sent
+ * @param {Pick<Entry, "reason" | "no_such_person" | "cancelled" | "with"> & { state?: string }} message one that was sent
  * @param {Partial<import("../types.js").Waiting>} [waiting] what the outbox says of it
  * @returns {State}
  */
-export function describe({ state, reason, cancelled, with: to }, { waiting_for: waitingFor, never_left } = {}) {
+export function describe({ state, reason, no_such_person, cancelled, with: to }, { waiting_for: waitingFor, never_left } = {}) {
   if (state === "delivered") return ["good", "Delivered", cancelled ? "It was too late to cancel it." : ""];
   if (state !== "failed" && cancelled) return ["wait", "Cancelling", ""];
   if (state !== "failed") return ["wait", "Waiting", `The node has it, and keeps trying. ${obstacle(to, waitingFor)}`];
+  if (no_such_person) {
+    const [person, node] = to.split("@");
+    return ["bad", "No such person", `${node} has nobody called ${person}, or that person has left since you wrote.`];
+  }
   if (reason === "expired") {
     const never = `It never reached ${to}, and never will.`;
     return cancelled ? ["bad", "Cancelled", never] : ["bad", "Not delivered", `Time ran out. ${never}`];

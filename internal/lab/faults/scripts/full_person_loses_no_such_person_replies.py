@@ -1,14 +1,14 @@
-"""PE7: mail for a person whom the node does not have goes to its owner, "and the sender gets a reply that says so".
+"""docs/people.md: mail for a person whom the node does not have goes to nobody, and its sender is told.
 
 Ana's inbox at a shelter is full, and four letters wait for her at a clinic, whose outbox is otherwise empty. She and then her neighbour Bob write to a
-name that the clinic does not have. Its owner acknowledges both. The clinic restarts, and Ana reads her mail.
+name that the clinic does not have. Both nodes restart.
 
-Right: Bob gets his reply at once, and Ana hers once she has room.
+Right: both are told at once, and still after the restart. The clinic's owner gets nothing.
 FAULT_CONTROL=1 leaves out the restart.
 """
 from handrig import befriend, private_namespaces, until, verdict
 from operator_rig import CONTROL, Host, boot, need, settle
-from people_rig import ack, api, deliver, inbox, offer
+from people_rig import api, deliver, inbox, offer
 
 private_namespaces()
 nodes = clinic, shelter = Host("clinic"), Host("shelter")
@@ -22,20 +22,18 @@ deliver(clinic, "bob@shelter", [b"first"])
 for n in range(4):
     offer(clinic, "ana@shelter", b"letter %d" % n)
 need(until(20, lambda: [m["waiting_for"] for m in clinic.call("/v1/outbox")[1]["messages"]] == ["room"] * 4), "they do not wait for room")
-for person in ("ana", "bob"):
-    offer(shelter, "nurse@clinic", b"help", f"deadline=1h&person={person}")
-need(until(20, lambda: len(inbox(clinic)[0]) == 2), "the owner did not get them")
+ids = {person: offer(shelter, "nurse@clinic", b"help", f"deadline=1h&person={person}") for person in ("ana", "bob")}
 
 
-def told(person: str) -> bool:
-    return any("no-such-person" in m.get("type", "") for m in inbox(shelter, f"person={person}")[0])
+def told() -> bool:
+    outcomes = [api(shelter, "GET", f"/v1/sent/{id}?person={person}")[1] for person, id in ids.items()]
+    return all(o.get("reason") == "expired" and o.get("no_such_person") for o in outcomes)
 
 
-bob = until(32, lambda: told("bob"))
-ack(clinic, inbox(clinic)[1])
+before = until(32, told)
 if not CONTROL:
     clinic.install()
+    shelter.install()
 settle(*nodes)
-ack(shelter, inbox(shelter, "person=ana")[1], "person=ana")
-ana = until(40, lambda: told("ana"))
-verdict(None not in (ana, bob), f"Bob was told after {bob} s, and Ana after {ana} s")
+after = until(32, told)
+verdict(None not in (before, after) and not inbox(clinic)[0], f"they were told after {before} s, and again after {after} s; the owner has {inbox(clinic)[0]}")

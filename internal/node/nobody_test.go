@@ -1,0 +1,96 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+)
+
+func (w *towns) outcomeOf(id string) (outcome mail.Outcome) {
+	w.Do("home", func(n *node.Node, now time.Duration) { outcome, _ = n.Sent(now, id) })
+	return outcome
+}
+
+func (w *towns) failsForNobody(state string, ids ...string) {
+	w.t.Helper()
+	w.become(resumption, state, ids...)
+	for _, id := range ids {
+		if outcome := w.outcomeOf(id); !outcome.NoSuchPerson {
+			w.t.Fatalf("its sender is told %+v", outcome)
+		}
+	}
+}
+
+func TestMailForNobodyFailsWithItsCause(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 2, 10_000)
+		offer := forPerson("ana", "m1", 5000)
+		offer.IdempotencyKey = "first"
+		id := w.accept(offer).ID
+		w.failsForNobody("expired", id)
+		if err := w.try("clinic", offer).Err; !errors.Is(err, mail.ErrNoSuchAddressee) {
+			t.Errorf("her own node says %v", err)
+		}
+
+		w.adds(firstAna, nil)
+		w.covered("home")
+		w.lose("home")
+		w.failsForNobody("expired", id, w.accept(offer).ID) // a repeat is the same letter
+		w.getsJust(firstAna, w.accept(forPerson("ana", "m2", 0)).ID)
+		w.getsJust(mail.Person{})
+	})
+}
+
+func TestMailForNobodyFailsWhileAFriendOfItsDestinationIsOff(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 2, 10_000)
+		w.Kill("c2")
+		id := w.accept(forPerson("ana", "m1", 0)).ID
+		w.failsForNobody("unconfirmed", id)
+		w.adds(firstAna, nil)
+		w.each(w.Kill, "home", "clinic")
+		w.each(w.Start, "home", "clinic", "c2")
+		w.failsForNobody("expired", id)
+		w.getsJust(firstAna)
+		w.getsJust(mail.Person{})
+	})
+}
+
+func TestARunOfMailForNobodyHoldsUpNoOtherMail(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.adds(firstAna, nil)
+	w.CutPower("clinic")
+	var ids []string
+	for i := range 1000 {
+		ids = append(ids, w.accept(forPerson("anna", fmt.Sprint("m", i), 0)).ID)
+	}
+	hers := w.accept(forPerson("ana", "hers", 0)).ID
+	w.Start("clinic")
+	w.become(resumption, "delivered", hers)
+	w.failsForNobody("expired", ids...)
+}
+
+func TestCouriersBringBackThatThereIsNoSuchPerson(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 2, 10_000)
+		w.adds(firstAna, nil)
+		w.CutPower("clinic")
+		stray, hers := dueIn(byCourier("m1", 0), 24*time.Hour), byCourier("m2", 0)
+		stray.Person, hers.Person = "anna", "ana"
+		ids := w.entrusts(stray, hers)
+		w.turnOf("clinic", time.Minute)
+		w.opens("clinic")
+		w.getsJust(firstAna, ids[1])
+		w.getsJust(mail.Person{})
+		w.turnOf("home", time.Minute)
+		w.Run(resumption)
+		if outcome := w.outcomeOf(ids[0]); outcome.State != mail.Failed || !outcome.NoSuchPerson {
+			t.Errorf("its sender is told %+v", outcome)
+		}
+	})
+}
