@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,12 +17,19 @@ import (
 
 var allFields = mail.Fields{Person: "ana", FromPerson: "ben", Type: "image/jpeg", ReplyTo: "clinic.0.1.2", Ask: []string{"Safe", "Need help"}}
 
-// hasOffers wants just those in a node's inbox.
+// hasOffers wants just those in a node's own inbox and in Ana's.
 func (w *towns) hasOffers(name identity.Name, offers ...mail.Offer) {
+	w.t.Helper()
+	for _, p := range []mail.Person{{}, firstAna} {
+		w.trayHasOffers(name, p.Tray, slices.DeleteFunc(slices.Clone(offers), func(o mail.Offer) bool { return o.Person != p.Name }))
+	}
+}
+
+func (w *towns) trayHasOffers(name identity.Name, tray mail.Tray, offers []mail.Offer) {
 	w.t.Helper()
 	var got []mail.Message
 	w.within(resumption, "the mail to be listed", func() bool {
-		w.Do(name, func(n *node.Node, now time.Duration) { got, _, _ = n.Inbox(now, "", 100) })
+		w.Do(name, func(n *node.Node, now time.Duration) { got, _, _ = n.Tray(tray).Inbox(now, "", 100) })
 		return len(got) == len(offers)
 	})
 	for i, m := range got {
@@ -44,6 +52,8 @@ func (w *towns) trims(name identity.Name) {
 func TestFieldsOutliveTrimsAndLostDisksAtBothEnds(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
+	w.adds(firstAna, nil)
+	w.Do("home", func(n *node.Node, now time.Duration) { n.People().Add(now, firstAna, func(error) {}) })
 	offers := []mail.Offer{{To: "clinic", Body: []byte(letter.TrailerOf(&allFields))}}
 	for _, size := range []int{0, 20, letter.PieceSize - 3, letter.PieceSize, mail.MaxBody} {
 		for _, fields := range []mail.Fields{allFields, {Type: "text/csv"}} {
