@@ -47,6 +47,22 @@ func TestLimitFormerFriendsARestoredNodeDoesNotOpenOnTheirCopyAlone(t *testing.T
 	}
 }
 
+// The friend has already answered as a friend, so the node cannot have run on without it.
+func TestACardThatIsRemovedDuringARestoreDoesNotKeepTheNodeClosed(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.covered("clinic")
+	w.each(w.Kill, "c2", "clinic")
+	w.RestoreBackup("clinic")
+	w.Start("clinic")
+	w.Run(5 * time.Second)
+	w.Remove("c1", "clinic")
+	w.Wipe("c2")
+	w.Start("c2")
+	w.reads(2*resumption, "m1")
+}
+
 func TestTheStatusClaimsNoCopyOfWhatWasDoneAlone(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)

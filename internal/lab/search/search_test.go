@@ -32,6 +32,21 @@ func TestQuickSlice(t *testing.T) {
 	}
 }
 
+// Mail that is late or waits is left to the tests of each aim, since the known issues have some of that.
+func TestNoAimFindsALossOrAWrongAnswer(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for aim := range Aim(len(aimNames)) {
+		t.Run(aim.String(), func(t *testing.T) {
+			Seeds(2_000_000, 200, aim, runtime.GOMAXPROCS(0), func(r Result) {
+				if fails(r) && slices.Contains([]report.Harm{report.Loss, report.Wrong}, r.Problems[0].Harm) {
+					t.Error(r)
+				}
+			})
+		})
+	}
+}
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for bug, seeds := range map[string][]uint64{
@@ -171,6 +186,9 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a marked trim drops the last copy of a body":  NewTrial(10013665, AtAll),
 		"a friend on an old disk drops too soon":       NewTrial(20003365, AtAll),
 		"a late client sees an erased entry":           NewTrial(30090663, AtAll),
+		"a card is removed during a restore":           NewTrial(7400232, AtFriends),
+		"a card is removed during a second restore":    NewTrial(601100489, AtFriends),
+		"cards are removed during several restores":    NewTrial(601100930, AtFriends),
 		"a new friend has yet to be refilled":          NewTrial(2748, AtFriends),
 		"an image is put back twice":                   NewTrial(83100534, AtMail),
 		"every friend is given up":                     NewTrial(9169710, AtAll),
