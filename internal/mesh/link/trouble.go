@@ -23,16 +23,22 @@ func (s *Set) hearOtherVersion(now time.Duration, from Endpoint, first byte, sen
 	for l := range s.All() {
 		named := first&kindMask == kindDial && sender == l.ID
 		placed := !isRadio(from) && (from == l.address || from == l.configured || slices.Contains(l.spares, from))
-		if l.session != nil || !named && !placed {
-			continue
+		if named || placed {
+			l.noteMismatch(now, first>>versionShift)
 		}
-		if l.mismatch.until == 0 { // one report, however many versions a forger tries
-			l.mismatch = mismatch{first >> versionShift, now + versionMemory}
-			l.wake()
-			s.troubled(l)
-		} else if first>>versionShift == l.mismatch.version {
-			l.mismatch.until = now + versionMemory
-		}
+	}
+}
+
+// noteMismatch takes this node's own version for a release that has it, but is too old to link to.
+func (l *Link) noteMismatch(now time.Duration, version byte) {
+	switch {
+	case l.session != nil:
+	case l.mismatch.until == 0: // one report, however many versions a forger tries
+		l.mismatch = mismatch{version, now + versionMemory}
+		l.wake()
+		l.set.troubled(l)
+	case version == l.mismatch.version:
+		l.mismatch.until = now + versionMemory
 	}
 }
 
@@ -56,6 +62,9 @@ func (l *Link) Trouble() string {
 	} else if self.Notices.Overrule(self.Certificate) {
 		return fmt.Sprintf("the authority has taken this node's name from its keys. If its certificate is the newest, the authority has gone back to a backup: %s there, and replace the key once more",
 			self.Notices.Remedy(self.Certificate.Name))
+	}
+	if l.mismatch.until != 0 && l.mismatch.version == Version {
+		return "it runs a release that is too old to link to, so no mail crosses this link: ask its owner to upgrade it"
 	}
 	if l.mismatch.until != 0 {
 		remedy := "ask its owner to upgrade it"
