@@ -14,7 +14,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A name may send, replace or withdraw Burst bulletins at once, and then one in each Gap.
+// A name may send or replace Burst bulletins at once, and then one in each Gap. It may always withdraw one.
 const (
 	Burst = 10
 	Gap   = time.Minute
@@ -53,6 +53,8 @@ func (b *Board) Send(now time.Duration, wall time.Time, o Offer) (id string, _ e
 	}
 	return b.issue(now, wall, o)
 }
+
+func (b *bulletin) withdraws() bool { return b.lifetime == 0 }
 
 // Withdraw ends one of this node's bulletins everywhere.
 func (b *Board) Withdraw(now time.Duration, wall time.Time, id string) error {
@@ -128,7 +130,7 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 	switch {
 	case o.Replaces != "":
 		i := slices.IndexFunc(s.entries, func(e *entry) bool { return e.id() == o.Replaces })
-		if i < 0 {
+		if i < 0 || s.entries[i].withdraws() {
 			return "", ErrNoSuch
 		}
 		if news.topic, news.replaces = s.entries[i].topic, true; o.Body == nil {
@@ -151,8 +153,10 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 	if len(s.entries) == Kept && o.Replaces == "" && s.entries[0].inForce(now) {
 		return "", fmt.Errorf("%w: replace or withdraw %s", ErrTooMany, s.entries[0].id())
 	}
-	if wait := b.sent.Take(now, 1, Burst, Gap); wait > 0 {
-		return "", TooSoon(wait)
+	if !news.withdraws() { // a topic has one withdrawal, so the rate of the rest bounds those too
+		if wait := b.sent.Take(now, 1, Burst, Gap); wait > 0 {
+			return "", TooSoon(wait)
+		}
 	}
 	news.signature = b.self.Keys.Sign(signingPurpose, news.claimUnder(s.permit))
 	return b.add(now, s, news, age{sure: true}).id(), nil

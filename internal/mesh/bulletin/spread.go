@@ -1,6 +1,7 @@
 package bulletin
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"time"
@@ -38,7 +39,22 @@ type comparison struct {
 	owesList slots
 	highest  uint64 // number on a friend's list
 	// Keys that ignore the rate get no further than their own friends. A link passes twice the rate, to catch up.
-	passed map[int]relay.Bucket
+	passed map[lane]relay.Bucket
+}
+
+// A lane has its own rate, so that no withdrawal waits for the turn of a bulletin.
+type lane struct {
+	slot        int
+	withdrawals bool
+}
+
+// burst is the most that a sender which keeps the rate can be owed at once. Besides those that a friend missed, it may
+// withdraw all that it has.
+func (l lane) burst() int {
+	if l.withdrawals {
+		return 2*Kept + Burst
+	}
+	return Kept + Burst
 }
 
 // digest is 0, which matches nothing, while friends should compare ages.
@@ -115,18 +131,20 @@ func (s *sender) nextBulletin(now time.Duration, slot int, inForce bool, last ui
 		if !(s.known & e.owed).has(slot) || e.inForce(now) != inForce || e.number > last {
 			continue
 		}
-		passed := s.passed[slot]
-		if wait = passed.Take(now, 1, Kept+Burst, Gap/2); wait > 0 {
-			return nil, wait
+		its := lane{slot, e.withdraws()}
+		passed := s.passed[its]
+		if due := passed.Take(now, 1, its.burst(), Gap/2); due > 0 {
+			wait = min(cmp.Or(wait, due), due)
+			continue
 		}
 		if s.passed == nil {
-			s.passed = map[int]relay.Bucket{}
+			s.passed = map[lane]relay.Bucket{}
 		}
-		s.passed[slot] = passed
+		s.passed[its] = passed
 		e.owed.set(slot, false)
 		return e.append(e.age(now).append(wire.AppendID([]byte{kindBulletin}, s.id))), 0
 	}
-	return nil, 0
+	return nil, wait
 }
 
 // Hear implements [relay.Spreader].
@@ -220,6 +238,7 @@ func (b *Board) Closed(slot int) {
 		s.known.set(slot, false)
 		s.asked.set(slot, false)
 		s.owesList.set(slot, false)
-		delete(s.passed, slot)
+		delete(s.passed, lane{slot, false})
+		delete(s.passed, lane{slot, true})
 	}
 }
