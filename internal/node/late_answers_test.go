@@ -42,7 +42,7 @@ func TestTheLatestAnswerCountsWhenAFriendThatWasGivenUpReturns(t *testing.T) {
 				case 'a':
 					net.Do(office, func(n *node.Node, now time.Duration) {
 						_, cursor, err := n.Inbox(now, "", 100)
-						if err != nil || counter.Count(n, now) != nil {
+						if err != nil || counter.Count(n, now, nil) != nil {
 							t.Fatal("it cannot count", err)
 						}
 						n.Ack(now, cursor, func(error) {})

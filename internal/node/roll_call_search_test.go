@@ -159,7 +159,7 @@ func (d *drill) lose() {
 
 func (d *drill) acknowledge() {
 	d.Do("office", func(n *node.Node, now time.Duration) {
-		if _, cursor, err := n.Inbox(now, "", 100); err == nil && d.counter.Count(n, now) == nil {
+		if _, cursor, err := n.Inbox(now, "", 100); err == nil && d.counter.Count(n, now, nil) == nil {
 			n.Ack(now, cursor, func(error) {})
 		}
 	})

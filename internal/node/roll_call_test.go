@@ -86,6 +86,53 @@ func BenchmarkRollCall(b *testing.B) {
 	}
 }
 
+func TestNoLaterWordHidesBehindAnAnswerThroughPowerCutsAndLostDisks(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net, random := settled(t, seed, grid(2)...), rand.New(rand.NewPCG(seed, 2))
+		office, homes := nth(0), []identity.Name{nth(1), nth(2), nth(3)}
+		question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: homes, Fields: mail.Fields{Ask: []string{"Safe", "Help"}}}
+		net.IgnoreInbox(office, true)
+		net.Do(office, func(n *node.Node, now time.Duration) { n.StartAlert(now, question, func(mail.AlertState, error) {}) })
+		expectLetters(t, net, homes, 1, time.Minute)
+		counter, want := new(tally.Counter), map[identity.Name]tally.Standing{}
+		for step := range 30 {
+			home := homes[random.IntN(len(homes))]
+			offer, before := mail.Offer{To: office, Fields: mail.Fields{ReplyTo: net.Inbox(home)[0].ID}}, want[home]
+			switch kind := random.IntN(5); kind {
+			case 0, 1:
+				offer.Body, want[home] = []byte(question.Ask[kind]+"!"), tally.Standing{Choice: question.Ask[kind]}
+			case 2:
+				offer.Body, want[home] = []byte("not safe"), tally.Standing{Choice: before.Choice, WroteSince: true}
+			default:
+				offer.Body, offer.ReplyTo = []byte("Safe"), ""
+				want[home] = tally.Standing{Choice: before.Choice, WroteSince: before != tally.Standing{}}
+			}
+			net.Send(home, offer)
+			net.Run(time.Duration(random.IntN(600)) * ms)
+			net.Do(office, func(n *node.Node, now time.Duration) {
+				if _, cursor, err := n.Inbox(now, "", 1+random.IntN(3)); err == nil && counter.Count(n, now, nil) == nil {
+					n.Ack(now, cursor, func(error) {})
+				}
+			})
+			net.Run(time.Duration(random.IntN(30)) * ms)
+			if net.CutPower(office); random.IntN(3) == 0 {
+				net.Wipe(office)
+			}
+			counter = new(tally.Counter)
+			net.Start(office)
+			net.Run(30 * time.Second)
+			net.Do(office, func(n *node.Node, now time.Duration) {
+				answers, err := counter.Answers(n, now, question)
+				for _, home := range homes {
+					if got := answers.Standing(home); got != want[home] {
+						t.Fatalf("step %d: %s has %+v, not %+v: %v", step, home, got, want[home], err)
+					}
+				}
+			})
+		}
+	})
+}
+
 func TestATallyHasEachHomesLatestAnswerThroughPowerCutsAndLostDisks(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		net, random := settled(t, seed, grid(2)...), rand.New(rand.NewPCG(seed, 1))
@@ -101,7 +148,7 @@ func TestATallyHasEachHomesLatestAnswerThroughPowerCutsAndLostDisks(t *testing.T
 			net.Send(home, mail.Offer{To: office, Fields: mail.Fields{ReplyTo: net.Inbox(home)[0].ID}, Body: []byte(latest[home])})
 			net.Run(time.Duration(random.IntN(600)) * ms)
 			net.Do(office, func(n *node.Node, now time.Duration) {
-				if _, cursor, err := n.Inbox(now, "", 1+random.IntN(3)); err == nil && counter.Count(n, now) == nil {
+				if _, cursor, err := n.Inbox(now, "", 1+random.IntN(3)); err == nil && counter.Count(n, now, nil) == nil {
 					n.Ack(now, cursor, func(error) {})
 				}
 			})

@@ -17,15 +17,22 @@ func ParseChoices(text string) (choices []string) {
 	return choices
 }
 
+// NotReached is the Standing of a name that is not known to have the question.
+const NotReached = "not reached"
+
 // Standing says whether a name has answered a roll call.
 func Standing(r client.Recipient) string {
 	switch {
+	case r.WroteSince && r.Answer != "":
+		return "wrote since"
+	case r.WroteSince:
+		return "wrote without choosing"
 	case r.Answer != "":
 		return "answered"
 	case r.Reached || r.State == client.Delivered: // a plain alert has only the state
 		return "not answered"
 	}
-	return "not reached"
+	return NotReached
 }
 
 // WriteTally writes an alert's recipients as CSV, which ParseList reads.

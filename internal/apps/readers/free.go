@@ -16,7 +16,7 @@ type Needs struct {
 	// Copies are the cursors of those who must have each message, and never ask for it to be freed.
 	Copies []string
 	// Look, if set, sees the mail in the event that frees it. Nothing is acknowledged or freed if it fails.
-	Look func(now time.Duration) error
+	Look func(now time.Duration, freeing []mail.Entry) error
 }
 
 // A Forward is a reader that the node runs itself.
@@ -65,7 +65,7 @@ func (r Readers) change(now time.Duration, holders list, drop []mail.NoteKey, ad
 		entries = slices.DeleteFunc(entries, spared)
 	}
 	if err == nil && len(entries) > 0 && r.needs.Look != nil {
-		err = r.needs.Look(now)
+		err = r.needs.Look(now, entries)
 	}
 	if err != nil {
 		done(err)

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -36,14 +37,7 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 		}
 		p := part{q.Key, book(q), oldBook(q)}
 		a.parts = append(a.parts, p)
-		for number := range mail.NoteKey(sheetsOfOne) {
-			for _, key := range [...]mail.NoteKey{p.book | number, p.oldBook | number} {
-				data, unread := c.load(n, now, key)
-				if err = cmp.Or(err, unread); len(data) > 0 {
-					a.sheets[key] = data
-				}
-			}
-		}
+		err = cmp.Or(c.copyBook(n, now, p.book, a.sheets), c.copyBook(n, now, p.oldBook, a.sheets))
 		if q.ID != question.ID {
 			other, unread := n.Alert(now, q.ID)
 			a.others, err = append(a.others, other.Recipients), cmp.Or(err, unread)
@@ -52,7 +46,20 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 			}
 		}
 	}
-	return a, err
+	return a, cmp.Or(err, c.copyBook(n, now, words, a.sheets))
+}
+
+func (c *Counter) copyBook(n *node.Node, now time.Duration, book mail.NoteKey, to sheets) error {
+	for key := book; key < book+sheetsOfOne; key++ {
+		data, err := c.load(n, now, key)
+		if err != nil {
+			return err
+		}
+		if len(data) > 0 {
+			to[key] = data
+		}
+	}
+	return nil
 }
 
 const progressSize = 64 // in a map
@@ -77,18 +84,31 @@ func (a Answers) Elsewhere() map[identity.Name]Progress {
 }
 
 // Of returns a name's latest choice, or "".
-func (a Answers) Of(name identity.Name) string {
+func (a Answers) Of(name identity.Name) string { return a.Standing(name).Choice }
+
+// A Standing is what one name has said to a roll call.
+type Standing struct {
+	Choice string // its latest, or ""
+	// WroteSince says that it has sent another message after that choice, or has replied and made none.
+	WroteSince bool
+}
+
+// Standing returns that of a name.
+func (a Answers) Standing(name identity.Name) Standing {
 	var latest line
+	replied := false
 	for _, p := range a.parts {
 		number, who := placeOf(p.key, name)
 		for _, l := range append(parseSheet(a.sheets[p.book|number]), parseOldSheet(a.sheets[p.oldBook|number])...) {
-			if l.who == who && (latest.said == "" || latest.turn.Less(l.turn)) {
+			if replied = replied || l.who == who; l.who == who && (latest.said == "" || latest.turn.Less(l.turn)) {
 				latest = l
 			}
 		}
 	}
 	if latest.said == "" || int(latest.said[0]) >= len(a.ask) {
-		return ""
+		return Standing{WroteSince: replied}
 	}
-	return a.ask[latest.said[0]]
+	number, who := placeOf(wordsKey, name)
+	later := func(l line) bool { return l.who == who && latest.turn.Less(l.turn) }
+	return Standing{a.ask[latest.said[0]], slices.ContainsFunc(parseSheet(a.sheets[words|number]), later)}
 }

@@ -23,7 +23,7 @@ const (
 // A line is one name's latest answer.
 type line struct {
 	who  string    // more of that hash
-	said string    // a byte for the number of the choice
+	said string    // a byte for the number of the choice, or none for a reply that made no choice
 	turn mark.Mark // the answer's place in its sender's mail
 }
 

@@ -1,20 +1,21 @@
 // Package tally counts the answers to alerts that ask a question.
 //
 // An answer is ordinary mail, and stays in the inbox for its readers. The tally copies it to a pinned note before it is
-// freed, so the count has mail's copies. Like the node, it has no clock or I/O.
+// freed, so the count has mail's copies. It also notes the place of each name's latest other message, since any may be a
+// call for help. Like the node, it has no clock or I/O.
 package tally
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/text/unicode/norm"
-
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -22,6 +23,13 @@ import (
 // An orphan is a short reply to a letter that may have been lost with a disk. It is kept in case that was a question, and
 // comes back. Its line has its sender and the letter's id, and its text.
 var orphans = bookOf(mail.TallyNotes.Of("orphans"))
+
+// words has a line for each name's latest message that was not the first choice of a question. The line has no text, which
+// would outlast the message's erasure. All questions share the book, so it does not matter which of the three comes
+// back first after a lost disk: the question, the answer or the later message.
+var words = bookOf(mail.TallyNotes.Of(wordsKey))
+
+const wordsKey = "words"
 
 const (
 	orphanBytes   = 1 << 10 // of a sheet, past which the oldest gives way
@@ -43,52 +51,44 @@ type reply struct {
 	turn     mark.Mark
 }
 
-// withoutCapitals has the small letters that a change of case leaves apart.
-var withoutCapitals = strings.NewReplacer("i\u0307", "i", "ß", "ss")
-
-// caseless is the same for a text in any letter case. The language is not known, so that goes for the Turkish i too.
-// The tables of x/text's cases are too large for a router.
-func caseless(text string) string {
-	return withoutCapitals.Replace(strings.ToLower(strings.ToUpper(norm.NFD.String(text))))
-}
-
-func choiceOf(q *mail.Alert, text string) int {
-	if choice := slices.Index(q.Ask, text); choice >= 0 {
-		return choice
-	}
-	return slices.IndexFunc(q.Ask, func(choice string) bool { return caseless(choice) == caseless(text) })
-}
-
 func (c *Counter) note(key mail.NoteKey, l line) {
 	c.unsaved[key] = parseSheet(c.unsaved[key]).with(l).encode()
 }
 
-// enter reports whether a reply is to a question. It must name the letter that went to its own sender.
-func (c *Counter) enter(n *node.Node, now time.Duration, questions mail.Questions, r reply) bool {
+// enter returns the choice that a reply makes, and whether it is to a question. It must name the letter that went to its own sender.
+func (c *Counter) enter(n *node.Node, now time.Duration, questions mail.Questions, r reply) (choice int, asked bool) {
 	for i := range questions {
 		q := &questions[i]
 		if id, err := n.IDOf(now, *q.Offer(r.from)); err != nil || id != r.to {
 			continue
 		}
-		if choice := choiceOf(q, r.text); choice >= 0 {
-			number, who := placeOf(q.Key, r.from)
+		number, who := placeOf(q.Key, r.from)
+		if choice = choiceOf(q.Ask, r.text); choice == noChoice {
+			c.note(book(q)|number, line{who: who}) // with no turn, it replaces no answer
+		} else {
 			c.note(book(q)|number, line{who, string([]byte{byte(choice)}), r.turn})
 		}
-		return true
+		return choice, true
 	}
-	return false
+	return noChoice, false
 }
 
-// read takes a message of the inbox. A node answers once, so what its people write does not count.
+// read takes a message of the inbox. A node answers once, so what its people write is never its answer.
 func (c *Counter) read(n *node.Node, now time.Duration, questions mail.Questions, m *mail.Message) {
-	text := bytes.TrimSpace(m.Body)
-	if m.ReplyTo == "" || m.FromPerson != "" || len(text) > longestAnswer {
-		return
+	r, choice := reply{from: m.From, to: m.ReplyTo, turn: mark.OfEntry(m.Turn)}, noChoice
+	if text := bytes.TrimSpace(m.Body); len(text) <= longestAnswer {
+		r.text = string(text)
 	}
-	r := reply{m.From, m.ReplyTo, string(text), mark.OfEntry(m.Turn)}
-	if !c.enter(n, now, questions, r) && n.MayHaveLostAlert(r.to) {
-		number, _ := placeOf(r.to, r.from)
-		c.note(orphans|number, line{string(r.from) + " " + r.to, r.text, r.turn})
+	if m.ReplyTo != "" && m.FromPerson == "" {
+		var asked bool
+		if choice, asked = c.enter(n, now, questions, r); !asked && n.MayHaveLostAlert(r.to) {
+			number, _ := placeOf(r.to, r.from)
+			c.note(orphans|number, line{string(r.from) + " " + r.to, r.text, r.turn})
+		}
+	}
+	if choice != 0 {
+		number, who := placeOf(wordsKey, r.from)
+		c.note(words|number, line{who: who, turn: r.turn})
 	}
 }
 
@@ -130,8 +130,8 @@ func (c *Counter) count(n *node.Node, now time.Duration, questions mail.Question
 	if err := c.adopt(n, now, questions); err != nil {
 		return err
 	}
-	for (len(questions) > 0 || n.MayLackAlerts()) && !n.Tray(mail.MarkedTray).Empty() {
-		messages, next, err := n.Tray(mail.MarkedTray).Inbox(now, c.cursor, 256)
+	for {
+		messages, next, err := n.Inbox(now, c.cursor, 256)
 		if err != nil {
 			return err
 		}
@@ -139,19 +139,29 @@ func (c *Counter) count(n *node.Node, now time.Duration, questions mail.Question
 			c.read(n, now, questions, &messages[i])
 		}
 		if c.cursor = next; len(messages) == 0 {
-			break
+			return nil
 		}
 	}
-	return nil
 }
 
-// Count stores the answers that are in the inbox. It must succeed in the same event as any call that frees the node's own mail.
-func (c *Counter) Count(n *node.Node, now time.Duration) error {
-	if n.Tray(mail.MarkedTray).Empty() {
+// hasRead reports whether the counter has been through all of those entries.
+func (c *Counter) hasRead(n *node.Node, now time.Duration, entries []mail.Entry) bool {
+	passed, _ := n.Tray(mail.OwnTray).Passed(now, []string{c.cursor}) // none, if that fails
+	read := map[mail.Entry]bool{}
+	for _, entry := range passed {
+		read[entry] = true
+	}
+	return !slices.ContainsFunc(entries, func(entry mail.Entry) bool { return !read[entry] })
+}
+
+// Count stores what the inbox says. It must succeed in the same event as any call that frees entries of the node's own mail.
+func (c *Counter) Count(n *node.Node, now time.Duration, freeing []mail.Entry) error {
+	questions := n.Questions()
+	if len(questions) == 0 && !n.MayLackAlerts() {
 		return nil
 	}
-	questions := n.Questions()
-	if err := c.count(n, now, questions); err != nil {
+	// After a restart the newest mail may not be shown yet, which need not keep the rest from being freed.
+	if err := c.count(n, now, questions); err != nil && !(errors.Is(err, maillog.ErrUnsure) && c.hasRead(n, now, freeing)) {
 		return err
 	}
 	var changed []mail.Note
@@ -185,7 +195,7 @@ func (c *Counter) Count(n *node.Node, now time.Duration) error {
 
 // unneeded returns the sheets of alerts that the node has forgotten.
 func unneeded(n *node.Node, questions mail.Questions) []mail.NoteKey {
-	kept := map[mail.NoteKey]bool{orphans: n.MayLackAlerts()}
+	kept := map[mail.NoteKey]bool{orphans: n.MayLackAlerts(), words: true}
 	for i := range questions {
 		kept[book(&questions[i])], kept[oldBook(&questions[i])] = true, true
 	}

@@ -1,18 +1,33 @@
 package tally
 
 import (
+	"cmp"
+	"encoding/json"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-func TestAChoiceCountsInAnyLetterCase(t *testing.T) {
-	q := &mail.Alert{Fields: mail.Fields{Ask: []string{"İyiyim", "Yardım", "Straße", "Évacué", "ok", "OK"}}}
-	for want, text := range []string{"iyiyim", "YARDIM", "STRASSE", "e\u0301vacue\u0301", "Ok", "OK"} {
-		if got := choiceOf(q, text); got != want {
-			t.Errorf("%q is choice %d", text, got)
+func TestATextCountsAsTheChoiceThatItSurelyMeans(t *testing.T) {
+	var questions []struct {
+		Ask   []string
+		Means map[string][]string
+	}
+	data, err := os.ReadFile("testdata/choices.json")
+	if err = cmp.Or(err, json.Unmarshal(data, &questions)); err != nil || len(questions) == 0 {
+		t.Fatal(err)
+	}
+	for _, q := range questions {
+		for want, texts := range q.Means {
+			for _, text := range texts {
+				if got := choiceOf(q.Ask, strings.TrimSpace(text)); got != slices.Index(q.Ask, want) {
+					t.Errorf("%q is choice %d of %q", text, got, q.Ask)
+				}
+			}
 		}
 	}
 }
