@@ -29,6 +29,7 @@ type Client struct {
 
 	base, authorization string
 	reader, person      *string // see [Client.As] and [Client.For]
+	reportCopies        func(int)
 }
 
 // New returns a client for the API at address (HOST:PORT or a URL), given one of the node's tokens.
@@ -39,7 +40,7 @@ func New(address, token string) *Client {
 	// No proxy, so that the token goes only to the node. Idle connections close before the node closes them.
 	transport := &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, DisableCompression: true}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse } // a redirect may lead to another call
-	return &Client{&http.Client{Transport: transport, CheckRedirect: stay}, strings.TrimSuffix(address, "/"), "Bearer " + strings.TrimSpace(token), nil, nil}
+	return &Client{HTTP: &http.Client{Transport: transport, CheckRedirect: stay}, base: strings.TrimSuffix(address, "/"), authorization: "Bearer " + strings.TrimSpace(token)}
 }
 
 // Close drops the client's idle connections.
@@ -185,6 +186,7 @@ func (c *Client) do(request *http.Request, answer any) error {
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	if err == nil && response.StatusCode/100 == 2 {
+		c.noteCopies(request, response.StatusCode, body)
 		err = json.Unmarshal(body, answer)
 	} else if err == nil {
 		err = failure(response, body)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/access"
@@ -40,7 +41,17 @@ func openClient(dir string) (*client.Client, error) {
 		}
 		return dialer.DialContext(ctx, network, address) // a proxy may take only one call on each
 	}
-	return c, err
+	return c.WithCopies(warnIfAlone), err
+}
+
+var warnedAlone sync.Once
+
+func warnIfAlone(copies int) {
+	if copies == 1 {
+		warnedAlone.Do(func() {
+			note(`No friend has a copy of this change yet. If this node loses its disk before "voltmesh status --json" says "covered": true, the change is undone.`)
+		})
+	}
 }
 
 var errNoProof = errors.New("what answers there does not show that it is this node, so it was not given the token. " +

@@ -47,3 +47,12 @@ func (d desk) IDOf(offer mail.Offer) (id string, err error) {
 func (d *daemon) GiveUp(friend identity.Name) error {
 	return d.read(func(now time.Duration) error { return d.node.GiveUp(now, friend) })
 }
+
+func (d *daemon) Confirmations() (c mail.Confirmations) {
+	d.locked(func() {
+		if d.node != nil {
+			c = d.node.Confirmations()
+		}
+	})
+	return c
+}

@@ -56,6 +56,9 @@ func (n *Node) GiveUp(now time.Duration, friend identity.Name) error {
 // Uncopied reports whether something may have been confirmed of which no friend has a copy or a mark.
 func (n *Node) Uncopied() bool { return n.mail.Uncopied() }
 
+// Confirmations shows how many copies the writes of clients' calls have had.
+func (n *Node) Confirmations() mail.Confirmations { return n.mail.Confirmations() }
+
 // End says where the log ends, for a node that takes no further event. It is empty if friends may not know of all.
 func (n *Node) End() string { return n.mail.End() }
 

@@ -159,6 +159,9 @@ func (b *Box) outboxPage(now time.Duration, after string, read func(mark.Mark) (
 // Uncopied is [copies.Copier.Uncopied].
 func (b *Box) Uncopied() bool { return b.log.Copier.Uncopied() }
 
+// Confirmations is [maillog.Log.Confirmations].
+func (b *Box) Confirmations() mail.Confirmations { return b.log.Confirmations }
+
 // End is [copies.Copier.End].
 func (b *Box) End() string { return b.log.Copier.End() }
 

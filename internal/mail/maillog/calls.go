@@ -15,13 +15,20 @@ type call struct {
 	done func(error)
 }
 
+func (c call) confirm(l *Log) {
+	if !c.mark.None() {
+		l.Confirmations[l.Copier.CopiesOf(l.Key(c.mark))]++
+	}
+	c.done(nil)
+}
+
 // Len is the number of calls.
 func (c *Calls) Len() int { return len(c.waiting) }
 
 // Await has done called once, perhaps at once.
 func (c *Calls) Await(l *Log, m mark.Mark, done func(error)) {
 	if l.Reached(Confirmed, m) {
-		done(nil)
+		call{m, done}.confirm(l)
 		return
 	}
 	i := len(c.waiting)
@@ -34,9 +41,9 @@ func (c *Calls) Await(l *Log, m mark.Mark, done func(error)) {
 // Answer ends the calls that need wait no longer. A write that has failed is tried again, so its call is in doubt.
 func (c *Calls) Answer(l *Log) {
 	for len(c.waiting) > 0 && l.Reached(Confirmed, c.waiting[0].mark) {
-		done := c.waiting[0].done
+		first := c.waiting[0]
 		c.waiting[0], c.waiting = call{}, c.waiting[1:]
-		done(nil) // it may call Await
+		first.confirm(l) // it may call Await
 	}
 	if l.Failing() {
 		c.Abandon()

@@ -26,6 +26,22 @@ func (c *Copier) Copies(home batch.Home, m mark.Mark) int {
 	return 1 + friends
 }
 
+// CopiesOf is Copies for the Confirmed record with a key. If a trim has moved that, it may be in any batch that is Confirmed.
+func (c *Copier) CopiesOf(key mark.Mark) int {
+	batches := c.row.Batches[:c.row.After(batch.Confirmed)]
+	if i := c.row.Search(key.Next()) - 1; i >= 0 && !c.row.Batches[i].EndKey().Less(key) {
+		batches = c.row.Batches[i : i+1]
+	}
+	if len(batches) == 0 {
+		return 1
+	}
+	fewest := 1 + copies
+	for _, b := range batches {
+		fewest = min(fewest, c.Copies(b.Home(), b.End()))
+	}
+	return fewest
+}
+
 // Copied reports whether a friend has synced the batch in which a record lies, or the node has no friend.
 func (c *Copier) Copied(home batch.Home) bool {
 	b := home.Batch
