@@ -32,3 +32,5 @@ func TestAWarningNamesOnlyTheReaderThatIsStuck(t *testing.T) {
 		t.Error(warnings)
 	}
 }
+
+func (*fake) EraseTorn(func(with, term uint64) bool) error { return nil }

@@ -33,6 +33,9 @@ func (t Tray) Personal() bool { return t > MarkedTray }
 // Has reports whether it shows what was put in that tray.
 func (t Tray) Has(put Tray) bool { return t == put || t == OwnTray && put == MarkedTray }
 
+// StandInName is listed for a tray that has mail, and whose person the node has lost.
+func (t Tray) StandInName() string { return fmt.Sprintf("lost-%x", uint64(t)) }
+
 // A Person has mail of her own at a node.
 type Person struct {
 	Name      string

@@ -20,7 +20,7 @@ import (
 const manyNotes = 100
 
 func nthNote(key mail.NoteKey) mail.Note {
-	return mail.Note{Key: key, Data: bytes.Repeat([]byte{byte(key + 1)}, 9000)}
+	return mail.Note{Key: key, Data: bytes.Repeat([]byte{byte(key + 1)}, 9000), Thread: mail.Thread{With: uint64(key)}}
 }
 
 func (w *towns) notes() (notes []mail.Note, err error) {
@@ -336,6 +336,13 @@ func TestNotesThatAreErasedAsACatchUpEndsLeaveTheDisk(t *testing.T) {
 	}
 }
 
+func (w *towns) erasesThread(with int) {
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		n.Purge(now, func(error) {})
+		n.EraseTorn(now, func(thread mail.Thread, _ uint64) bool { return thread.With == uint64(with) })
+	})
+}
+
 func TestAnErasureTakesThePiecesOfANoteThatWasHalfFetched(t *testing.T) {
 	w := fetchesItsNotes(t, 1)
 	w.lose("h1", w.Wipe)
@@ -348,20 +355,21 @@ func TestAnErasureTakesThePiecesOfANoteThatWasHalfFetched(t *testing.T) {
 	if !onDisk() {
 		t.Fatal("no note is torn")
 	}
-	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+	w.erasesThread(len(fetched))
 	if w.Run(resumption); onDisk() {
 		t.Error("the disk has it")
 	}
 }
 
 func TestAHalfFetchedNoteOutlastsTheErasureOfAnother(t *testing.T) {
-	knownissue.Expect(t, "A half-fetched line of the page's history, or a half-fetched pouch, can be lost")
 	w := fetchesItsNotes(t, 1)
 	w.lose("h1", w.Snapshot, w.Wipe)
 	w.opens("home")
 	fetched, _ := w.notes()
 	w.dropsNotesFrom(len(fetched) - 1)
-	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+	w.erasesThread(len(fetched) - 1)
+	w.Run(resumption)
+	w.lose("home")
 	w.Run(resumption)
 	w.lose("h1", w.Rollback)
 	w.Run(resumption)
@@ -369,7 +377,6 @@ func TestAHalfFetchedNoteOutlastsTheErasureOfAnother(t *testing.T) {
 }
 
 func TestAHalfFetchedPouchGetsItsRest(t *testing.T) {
-	knownissue.Expect(t, "A half-fetched line of the page's history, or a half-fetched pouch, can be lost")
 	pouchComesBackLate(t, resumption)
 }
 

@@ -30,6 +30,14 @@ func (n *Node) ChangeNotes(now time.Duration, drop []mail.NoteKey, add []mail.No
 // Purge has what has been freed or dropped taken off the disk. It calls done exactly once, when no restart would forget that.
 func (n *Node) Purge(now time.Duration, done func(error)) { n.mail.Purge(now, done) }
 
+// EraseTorn is [mailbox.Box.EraseTorn].
+func (n *Node) EraseTorn(now time.Duration, erased func(_ mail.Thread, term uint64) bool) {
+	n.mail.EraseTorn(now, erased)
+}
+
+// LastGiveUp is [mailbox.Box.LastGiveUp].
+func (n *Node) LastGiveUp() uint64 { return n.mail.LastGiveUp() }
+
 // Term names the time since the node last caught up.
 func (n *Node) Term(now time.Duration) (string, error) { return n.mail.Term(now) }
 

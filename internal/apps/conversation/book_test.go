@@ -22,6 +22,7 @@ import (
 
 // fake is a mailbox whose cursors count messages, and whose ids are idempotency keys.
 type fake struct {
+	torn     []tornNote
 	inbox    []mail.Message
 	outcomes map[string]mail.Outcome
 	notes    []mail.Note

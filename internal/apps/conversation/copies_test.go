@@ -44,6 +44,17 @@ func (f *fake) ChangeNotes(drop []mail.NoteKey, add []mail.Note) (refusal error)
 	return refusal
 }
 
+// A tornNote is one of which a catch-up has brought only some pieces.
+type tornNote struct {
+	mail.Thread
+	term uint64
+}
+
+func (f *fake) EraseTorn(erased func(with, term uint64) bool) error {
+	f.torn = slices.DeleteFunc(f.torn, func(n tornNote) bool { return erased(n.With, n.term) })
+	return f.noteErr
+}
+
 func (f *fake) Purge() error {
 	f.purges++
 	return f.noteErr

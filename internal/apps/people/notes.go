@@ -35,7 +35,7 @@ func (l label) encode() []byte {
 
 // on returns a person's note as the node stores it.
 func (l label) on(note mail.Note) mail.Note {
-	note.Key, note.Data = l.stored(), append(l.encode(), note.Data...)
+	note.Key, note.Thread.Tray, note.Data = l.stored(), l.tray, append(l.encode(), note.Data...)
 	return note
 }
 
@@ -95,11 +95,19 @@ func (s *Notes) Keys(n *node.Node, now time.Duration, tray mail.Tray) ([]mail.No
 	return slices.Clone(s.keys[tray]), err
 }
 
+// Left is [mailbox.People.Left]: the trays whose notes are to be erased.
+func (s *Notes) Left(n *node.Node, now time.Duration) ([]mail.Tray, error) {
+	if err := s.refresh(n, now); err != nil {
+		return nil, err
+	}
+	return n.People().Left(now, func(tray mail.Tray) []mail.NoteKey { return s.Stored(tray, s.keys[tray]) })
+}
+
 // Strays returns the trays that have notes, and whose people the node neither has nor is known to have removed.
 func (s *Notes) Strays(n *node.Node, now time.Duration) ([]mail.Tray, error) {
 	all, err := n.People().All(now)
-	known, failure := n.People().Left(now)
-	if err = cmp.Or(err, failure, s.refresh(n, now)); err != nil {
+	known, failure := s.Left(n, now)
+	if err = cmp.Or(err, failure); err != nil {
 		return nil, err
 	}
 	for _, person := range all {

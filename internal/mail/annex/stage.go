@@ -12,7 +12,7 @@ import (
 // A change with a note whose copy would hold up mail does not begin until that has been staged: see [copies.Stage].
 
 // stagedPiece is a little over a quarter of a record.
-const stagedPiece = maillog.LargestAside/4 + 4
+const stagedPiece = maillog.LargestAside/4 + 8
 
 type stagedChange struct {
 	drop   []mail.NoteKey

@@ -65,6 +65,26 @@ func (b *Box) Purge(now time.Duration, done func(error)) {
 	}
 }
 
+// EraseTorn takes the pieces of half-fetched notes off the disk, if an erasure covers their thread and the term in which they
+// were written. It may do nothing, so call it again after each opening.
+func (b *Box) EraseTorn(now time.Duration, erased func(_ mail.Thread, term uint64) bool) {
+	if b.wake(); b.annex == nil || b.log.Failing() {
+		return
+	}
+	if b.annex.DropTorn(now, func(thread mail.Thread, term mark.Term) bool { return erased(thread, uint64(term)) }) {
+		b.log.Join() // so that no crash keeps the drop without it
+		b.log.Purge(now)
+	}
+}
+
+// LastGiveUp is the term that began when a friend was last given up, or 0. It is 0 for a closed log too.
+func (b *Box) LastGiveUp() uint64 {
+	if b.annex == nil {
+		return 0
+	}
+	return uint64(b.log.Past.LastGiveUp())
+}
+
 // Term names the time since the log last caught up. No disk was lost between two calls that give the same.
 func (b *Box) Term(now time.Duration) (string, error) {
 	if b.annex == nil {

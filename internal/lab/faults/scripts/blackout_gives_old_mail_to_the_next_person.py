@@ -3,7 +3,7 @@
 A doctor writes to the guest in `bed-4` while the shelter is off, and then loses power too. The shelter returns; that guest leaves, and 25 s after the letter
 was written the name passes to another. The doctor's router comes back, and goes on from the time that it saved, as OpenWrt and fake-hwclock do. Its friend stayed on.
 
-Right: the new guest does not get the letter.
+Right: neither the new guest nor the owner gets the letter, and the doctor is told that there is no such person.
 FAULT_CASE=nodate: the doctor's router has no date at all. FAULT_CASE=ahead: all is right at the doctor's, and the shelter restarts with a clock that is an hour ahead.
 FAULT_CONTROL=1 keeps all clocks right.
 """
@@ -36,6 +36,8 @@ if CASE == "ahead":
     off(shelter)
     start_at(shelter, 0 if CONTROL else 3600)
 start_at(doctor, 0 if CONTROL or CASE == "ahead" else no_date() if CASE else cut - time.monotonic())
-need(until(60, lambda: doctor.state(id) == "delivered"), "it is delivered")
-hers = shelter.call("/v1/inbox?person=bed-4")[1]["messages"]
-verdict(not hers, f"the new guest has {len(hers)} of her predecessor's letters; ages {[m['age_s'] for m in hers]}, truly {time.monotonic() - cut + 2:.0f} s")
+need(until(60, lambda: doctor.call(f"/v1/sent/{id}")[1].get("state") in ("delivered", "failed")), "it has an outcome")
+outcome = doctor.call(f"/v1/sent/{id}")[1]
+hers = [m for whose in ("?person=bed-4", "") for m in shelter.call("/v1/inbox" + whose)[1]["messages"]]
+verdict(not hers and outcome.get("no_such_person", False),
+        f"the letter is {outcome}, and the new guest and the owner have {len(hers)}; ages {[m['age_s'] for m in hers]}, truly {time.monotonic() - cut + 2:.0f} s")
