@@ -126,6 +126,11 @@ func (d lodge) TakeBack(word string) {
 	}
 }
 
+func (d lodge) LastGiveUp() (term uint64) {
+	d.read(func(time.Duration) error { term = d.node.LastGiveUp(); return nil })
+	return term
+}
+
 func (d lodge) Notes() (notes []mail.Note, err error) {
 	err = d.read(func(now time.Duration) (err error) {
 		notes, err = d.node.PinnedNotes(now, d.node.PinnedKeys(mail.InvitationNotes)...)
