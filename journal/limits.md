@@ -150,6 +150,41 @@ A peer that is not upgraded is no limit of the design. It keeps its own bugs, K1
 
 **Side.** No mark, as marking all would raise false alarms. `unconfirmed`, which is true in both.
 
+### Lines that 9ca07a8 hid
+
+Nobody has tried to refute this yet.
+
+**Histories.** 9ca07a8 used one of two files for a person's conversations, and hid the other. She read a letter in the hidden file and then erased that conversation in the other. Or she erased it first, and the letter came later.
+The log cannot place the letter's run or the erasure's, as after lost history or 128 starts. That release wrote no time or order with an erasure, so the disks are the same in both.
+
+**Tried.** [The runs that the log can place are ordered](bugs/upgrade-showed-hidden-lines-of-an-earlier-boot.md). The lines' times of day could order the rest, but a wrong clock then loses letters. Waiting brings no new fact, and keeping more is too late for a release that is out.
+To hide the lines and keep them would be right in neither: the first history wants them off the disk, and the second on the page.
+
+**Side.** The lines stay, since she can erase them again and they have no other copy.
+
+### A corrected list after a blind catch-up
+
+Nobody has tried to refute this yet.
+
+**Histories.** An alert has been cancelled, and its letter to one name has failed. The node loses its disk, and cannot tell that it got everything back. A list with the same key and that name is then offered.
+It is a new correction. Or it repeats one that was accepted before the cancel, and whose record is lost, while some of its letters have left.
+
+**Tried.** A refusal is right in the first. In the second it says that nothing was sent, stops the names that are still owed, and leaves only a new key, which gives the alert twice to those who have it.
+A second letter to the failed name could arrive twice as well, since the first may still turn out delivered. [The bug's entry](bugs/accepted-correction-skips-a-name.md) has the rest.
+
+**Side.** The list is accepted, and shows that name as failed from the start. That is true in both.
+
+### Two renewals with no order
+
+Nobody has tried to refute this yet.
+
+**Histories.** A node with no date, or a wrong one, has lost its disk and given up a friend. Its folder has one link of a person, and that friend returns with the record of another, which has a higher number.
+The folder's link is the newer, made after the loss. Or the folder is an old copy, and the other link replaced it.
+
+**Tried.** A run knows which links it has made itself, and puts those on top. After a restart only the number is left. To store the log's term with each link would tell the two apart, so this is a safe refusal and no true limit.
+
+**Side.** The folder's link is refused, which is safe in both. One more renewal outranks the two.
+
 ## Three that were not won back
 
 | Case | Histories | Looked at, and not built |
