@@ -9,7 +9,6 @@ import (
 	"log"
 	"net"
 	"os"
-	"path/filepath"
 	"time"
 
 	"harborline.example/voltmesh/internal/api"
@@ -34,7 +33,13 @@ var errRestored = errors.New("the node was restored")
 
 // awaitSetup serves that page until the node has joined, if its folder asks for that.
 func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
-	path := filepath.Join(dir, folder.SetupFile)
+	switch renewed, err := folder.RenewIfImaged(dir); {
+	case folder.Joined(dir): // it runs even on a disk that cannot be written
+	case err != nil:
+		return err
+	case renewed:
+		logger.Print("this folder was made on another machine, copied or upgraded, so it has a new setup link")
+	}
 	if setup, err := folder.ReadSetup(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if !folder.Joined(dir) && folder.IsNew(dir) {
@@ -58,7 +63,7 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 		}
 	}
 	if ctx.Err() == nil {
-		os.Remove(path) // one that stays counts for nothing
+		folder.EndSetup(dir)
 	}
 	return ctx.Err()
 }

@@ -30,6 +30,9 @@ func Init(dir string, name identity.Name, listen, api string) (request identity.
 		return request, err
 	}
 	err = editing(dir, func() error {
+		if _, err := renewIfImaged(dir); err != nil {
+			return err
+		}
 		var seed identity.Seed
 		s, err := readSettings(dir)
 		switch {

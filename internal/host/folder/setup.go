@@ -37,7 +37,7 @@ func Joined(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// PrepareSetup writes the file. The code, and what is not given, stay as they are.
+// PrepareSetup writes the file. The code, unless it was made elsewhere, and what is not given stay as they are.
 func PrepareSetup(dir string, given Setup) (s Setup, err error) {
 	if err := MakeDir(dir); err != nil {
 		return s, err
@@ -45,6 +45,9 @@ func PrepareSetup(dir string, given Setup) (s Setup, err error) {
 	err = editing(dir, func() error {
 		if Joined(dir) {
 			return fmt.Errorf(`the node in %s is set up already: for its page, run "voltmesh page"`, dir)
+		}
+		if _, err := renewIfImaged(dir); err != nil {
+			return err
 		}
 		old, _ := ReadSetup(dir) // a damaged one is made anew
 		s.Code = cmp.Or(old.Code, NewToken())
@@ -58,9 +61,18 @@ func PrepareSetup(dir string, given Setup) (s Setup, err error) {
 		if named, err := readSettings(dir); err == nil && (given.Listen != "" && s.Listen != named.listen || given.API != "" && s.API != named.api) {
 			return fmt.Errorf("%s already has its addresses: change them in %s", named.name, named.path)
 		}
-		return Save(filepath.Join(dir, SetupFile), fmt.Sprintf("code = %q\naddress = %q\nlisten = %q\napi = %q\n", s.Code, s.Address, s.Listen, s.API))
+		if old.Code == "" {
+			if err := saveOrigin(dir); err != nil {
+				return err
+			}
+		}
+		return s.save(dir)
 	})
 	return s, err
+}
+
+func (setup Setup) save(dir string) error {
+	return Save(filepath.Join(dir, SetupFile), fmt.Sprintf("code = %q\naddress = %q\nlisten = %q\napi = %q\n", setup.Code, setup.Address, setup.Listen, setup.API))
 }
 
 // ReadSetup fails with fs.ErrNotExist if there is no such file.

@@ -1,0 +1,155 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Cards are imaged from one install, which has made its setup code and perhaps its keys by then. Those must outlast a
+// reboot, as the link may be on paper. So they count only in the folder and on the machine where they were made.
+
+// originFile has the marks of that place, one a line.
+const originFile = "setup.origin"
+
+// systemRoot is where /sys and /etc are. Tests change it.
+var systemRoot = "/"
+
+// marks tell one place from another. Each kind may have several, or none if the system does not say.
+type marks map[string][]string
+
+// hardware are the kinds that no image of a card carries along.
+var hardware = []string{"board", "card", "network"}
+
+func marksHere(dir string) marks {
+	m := marks{}
+	read := func(path string) string {
+		text, _ := os.ReadFile(path)
+		return strings.Trim(string(text), "\x00\n ")
+	}
+	add := func(kind, pattern string, counts func(path string) bool) {
+		paths, _ := filepath.Glob(filepath.Join(systemRoot, pattern))
+		for _, path := range paths {
+			if mark := read(path); mark != "" && (counts == nil || counts(filepath.Dir(path))) {
+				m[kind] = append(m[kind], fmt.Sprintf("%x", mark))
+			}
+		}
+	}
+	add("system", "etc/machine-id", nil)
+	add("board", "sys/firmware/devicetree/base/serial-number", nil)
+	add("card", "sys/block/*/device/cid", nil)
+	add("network", "sys/class/net/*/address", func(adapter string) bool { // of a real one, as its maker set it
+		_, err := os.Stat(filepath.Join(adapter, "device"))
+		return err == nil && read(filepath.Join(adapter, "addr_assign_type")) == "0"
+	})
+	// A copy of the files changes these, and so does a container that starts from an image.
+	var stat unix.Stat_t
+	path := filepath.Join(dir, originFile)
+	unix.Stat(path, &stat)
+	m["folder"] = []string{fmt.Sprint(stat.Ino, "-", birth(path).UnixMicro(), "-", birth(dir).UnixMicro())}
+	return m
+}
+
+// stillHold reports whether these marks, made earlier, are of the place that has those. Adapters come and go, so one of
+// a kind is enough. An image that was built in a chroot has seen none of the hardware.
+func (m marks) stillHold(here marks) bool {
+	shares := func(kind string) bool {
+		return slices.ContainsFunc(here[kind], func(mark string) bool { return slices.Contains(m[kind], mark) })
+	}
+	for kind := range here {
+		if m[kind] != nil && !shares(kind) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(hardware, shares) || !slices.ContainsFunc(hardware, func(kind string) bool { return here[kind] != nil })
+}
+
+func readOrigin(dir string) (marks, error) {
+	text, err := ReadText(filepath.Join(dir, originFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	m := marks{}
+	for line := range strings.Lines(text) {
+		if kind, mark, ok := strings.Cut(line, " "); ok && strings.HasSuffix(mark, "\n") {
+			m[kind] = append(m[kind], strings.TrimSpace(mark))
+		}
+	}
+	return m, err
+}
+
+// saveOrigin writes in place, since the marks are also of this very file.
+func saveOrigin(dir string) error {
+	path := filepath.Join(dir, originFile)
+	if err := Save(path, ""); err != nil {
+		return err
+	}
+	var text strings.Builder
+	for kind, list := range marksHere(dir) {
+		for _, mark := range list {
+			fmt.Fprintln(&text, kind, mark)
+		}
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text.String())
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// RenewIfImaged replaces the secrets of a folder that waits to be set up, unless they were made here. It reports whether it did.
+func RenewIfImaged(dir string) (renewed bool, _ error) {
+	if _, err := os.Stat(filepath.Join(dir, SetupFile)); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	err := editing(dir, func() (err error) {
+		renewed, err = renewIfImaged(dir)
+		return err
+	})
+	return renewed, err
+}
+
+// renewIfImaged saves the marks last, so that it begins again if it is cut short.
+func renewIfImaged(dir string) (renewed bool, _ error) {
+	setup, err := ReadSetup(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	origin, originErr := readOrigin(dir)
+	if originErr != nil || len(origin) > 0 && origin.stillHold(marksHere(dir)) {
+		return false, originErr
+	}
+	shared := []string{ownCertificateFile}
+	// A key that has neither joined nor run stands for nothing yet. But 0c78beb7 kept no marks, and its key may await a certificate.
+	if len(origin) > 0 && !Joined(dir) && IsNew(dir) {
+		shared = append(shared, SettingsFile, TokenFile, KeyFile)
+	}
+	for _, name := range shared {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		}
+	}
+	if setup.Code = NewToken(); err == nil {
+		err = setup.save(dir)
+	} else { // a damaged one still has the code
+		err = Save(filepath.Join(dir, SetupFile), "")
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, saveOrigin(dir)
+}
+
+// EndSetup removes what only a node that waits needs. A file that stays counts for nothing.
+func EndSetup(dir string) {
+	if os.Remove(filepath.Join(dir, SetupFile)) == nil {
+		os.Remove(filepath.Join(dir, originFile))
+	}
+}
