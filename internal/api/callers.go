@@ -45,9 +45,9 @@ func secretOf(r *http.Request) string {
 }
 
 func (s *server) grantOf(r *http.Request) (*access.Grant, error) {
-	switch secret := strings.TrimSpace(secretOf(r)); {
+	switch secret, err := s.tokenOf(r); {
 	case secret == "":
-		return stranger, nil
+		return stranger, err
 	case subtle.ConstantTimeCompare([]byte(secret), s.token) == 1:
 		return owner, nil
 	default:

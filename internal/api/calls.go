@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/lists"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 )
 
 func (s *server) send(r *http.Request) (any, error) { return submit(r, deskOf(r).Send) }
@@ -132,7 +134,9 @@ func (s *server) trace(r *http.Request) (any, error) {
 		return nil, err
 	}
 	route, err := s.backend.Trace(r.Context(), to)
-	if err != nil {
+	if barred, is := errors.AsType[node.BarredError](err); is {
+		return nil, refusal(http.StatusGatewayTimeout, string(barred.Bar), "%v", err)
+	} else if err != nil {
 		return nil, orElse(err, http.StatusGatewayTimeout, "no_answer")
 	}
 	return client.Route{Path: convert(route.Path, nameJSON), Hops: route.Hops, RoundTripMs: milliseconds(route.RoundTrip)}, nil

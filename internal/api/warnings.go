@@ -14,7 +14,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing"}
+var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -23,6 +23,9 @@ func (s Status) Warnings() []client.Warning {
 	warn := func(code, text string) { warnings = append(warnings, client.Warning{Code: code, Text: text}) }
 	if m.Closed != nil {
 		warn(explainClosed(m.Closed))
+	}
+	if len(s.Node.Conflicts) > 0 {
+		warn("name_conflict", explainConflicts(s.Node))
 	}
 	switch {
 	case s.Store.Error != "":
@@ -71,6 +74,21 @@ func (s Status) Warnings() []client.Warning {
 		warn("forward_failing", "these forwards fail, so their mail is kept and tried again: "+strings.Join(s.Unforwarded, ", "))
 	}
 	return warnings
+}
+
+// explainConflicts speaks of the node's own name if that is among them, since its owner must then act.
+func explainConflicts(s node.Status) string {
+	const mostNamed = 10
+	if slices.Contains(s.Conflicts, s.Name) {
+		return fmt.Sprintf("another node has the name %s too, so mail may reach either or neither: each of the two makes new keys with "+
+			`"voltmesh init" in an empty folder, one gets this name with "voltmesh network enroll --replace", and the other enrols under another`, s.Name)
+	}
+	names := strings.Join(convert(s.Conflicts[:min(len(s.Conflicts), mostNamed)], nameJSON), ", ")
+	if more := len(s.Conflicts) - mostNamed; more > 0 {
+		names += fmt.Sprintf(" and %d more", more)
+	}
+	return "two nodes hold each of these names: " + names + "; mail goes only to the one that this node has been in touch with, which may be the wrong one, " +
+		`or else waits: ask the network's authority to settle that with "voltmesh network enroll --replace"`
 }
 
 // explainClosed says why a node gives no answer about mail, whom it waits for, and what its owner can do.

@@ -21,6 +21,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"":                  {Node: node.Status{Mail: mail.Status{Pending: 1, InboxUsed: 0.7}, Friends: []node.FriendStatus{{Up: true}}}},
 		"cloned":            {Node: node.Status{Mail: mail.Status{Closed: &mail.Closed{Cloned: true}}}},
 		"catching_up":       {Node: node.Status{Mail: mail.Status{Closed: behind}}},
+		"name_conflict":     {Node: node.Status{Conflicts: []identity.Name{"smith"}}},
 		"disk_failing":      {Store: client.StoreStatus{Error: "read-only"}},
 		"disk_full":         {Node: node.Status{Mail: mail.Status{DiskFull: true}}},
 		"in_memory":         {Store: client.StoreStatus{InMemory: true}},

@@ -99,12 +99,15 @@ func ParseNotice(text string) (n Notice, err error) {
 // neither key has the name: mail tells keys apart only by their generations. Nor has any key the name if a notice
 // of a lower generation has a later date, or shows a revocation that the highest does not name.
 //
+// The set also holds each [Conflict] until a notice settles it.
+//
 // A nil *Notices is empty.
 type Notices struct {
 	authority VerifyKey
 	names     []Name // in the order of their first notices
 	byName    map[Name][]Notice
 	moves     int
+	conflicts conflicts
 }
 
 // NewNotices returns an empty set for that authority's network.
@@ -131,6 +134,7 @@ func (s *Notices) Add(n Notice) (news bool, err error) {
 		return false, ErrManyNotices
 	case had == nil:
 		s.names = append(s.names, n.Name)
+		delete(s.conflicts.open, n.Name.ID())
 	}
 	generation, revoked := s.Generation(n.Name), s.Revoked(n.Name)
 	if s.byName[n.Name] = list; had == nil || generation != s.Generation(n.Name) || revoked != s.Revoked(n.Name) {

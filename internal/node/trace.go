@@ -71,8 +71,8 @@ func (n *Node) chaseTraces(now time.Duration) time.Duration {
 	next := wire.Never
 	for i := 0; i < len(n.traces.open); i++ {
 		t := &n.traces.open[i]
-		if now >= t.startedAt+tracePatience {
-			t.done(Route{}, fmt.Errorf("%w from %s within %s: the name is unknown, switched off or cut off", ErrNoAnswer, t.to, tracePatience))
+		if err := n.traceFailure(now, t); err != nil {
+			t.done(Route{}, err)
 			n.traces.open = slices.Delete(n.traces.open, i, i+1)
 			i--
 			continue
@@ -88,6 +88,16 @@ func (n *Node) chaseTraces(now time.Duration) time.Duration {
 		next = min(next, t.sendAt, t.startedAt+tracePatience)
 	}
 	return next
+}
+
+func (n *Node) traceFailure(now time.Duration, t *trace) error {
+	if bar := n.Barred(t.to); bar != "" {
+		return BarredError{t.to, bar}
+	}
+	if now >= t.startedAt+tracePatience {
+		return fmt.Errorf("%w from %s within %s: the name is unknown, switched off or cut off", ErrNoAnswer, t.to, tracePatience)
+	}
+	return nil
 }
 
 // signTrace adds this node's name. Once there may be no room for one, none is added, so the path has no holes.

@@ -31,6 +31,13 @@ func (n *Network) Replace(name identity.Name) identity.Notice {
 	return s.ownNotice
 }
 
+// EnrolAgain has a copy of the authority give one node the name of another, before the network first runs.
+// The lab goes on calling it by its own.
+func (n *Network) EnrolAgain(station, name identity.Name) {
+	s := n.station(station)
+	s.self.Certificate = identity.Issue(identity.NewKeys(n.authoritySeed()), name, s.self.Keys.Public())
+}
+
 // Steal returns a function that puts a node's present keys and disk back, when it is killed.
 func (n *Network) Steal(name identity.Name) (putBack func()) {
 	s := n.station(name)

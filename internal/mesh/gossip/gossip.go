@@ -1,4 +1,4 @@
-// Package gossip brings the authority's notices to every node.
+// Package gossip brings the authority's notices to every node, and the proof that it has given a name twice.
 //
 // When a session opens, an end that has any notices sends their digest. A friend whose own differs answers with a digest
 // for each bucket, and is sent the buckets that differ. After that, each end passes on whatever is news to it. So a network
@@ -6,6 +6,7 @@
 package gossip
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -20,6 +21,9 @@ const (
 	kindNotices
 	_         // had dates of one length
 	kindDated // notices, each with its date. They are then sent again without, for 9ca07a8.
+	kindConflictDigest
+	kindAskConflicts
+	kindConflicts
 )
 
 const (
@@ -50,6 +54,7 @@ type Peer struct {
 	differs                   bool
 	owed                      []identity.Name // the last goes first, so that news does not wait for a long list
 	undated                   []byte          // the message that follows one of kindDated
+	conflicts                 conflictPeer
 }
 
 // Offer has a name's notices sent.
@@ -59,12 +64,17 @@ func (p *Peer) Offer(name identity.Name) { p.owed = append(p.owed, name) }
 func (p *Peer) Differs() bool { return p.differs }
 
 // Due reports whether Next has a message.
-func (p *Peer) Due(set *identity.Notices) bool {
+func (p *Peer) Due(set *identity.Notices) bool { return p.noticesDue(set) || p.conflicts.due(set) }
+
+func (p *Peer) noticesDue(set *identity.Notices) bool {
 	return len(p.owed) > 0 || p.undated != nil || p.owesBuckets || !p.sentDigest && len(set.Names()) > 0
 }
 
 // Next appends the message that is due. It takes at most room bytes, which must be LeastRoom or more.
 func (p *Peer) Next(b []byte, room int, set *identity.Notices) []byte {
+	if !p.noticesDue(set) { // those go first, as they may settle a conflict
+		return p.conflicts.next(b, room, set)
+	}
 	if len(p.owed) > 0 || p.undated != nil {
 		return append(b, p.nextNotices(room, set)...)
 	}
@@ -106,7 +116,7 @@ func (p *Peer) nextNotices(room int, set *identity.Notices) (message []byte) {
 	return dated
 }
 
-// Hear takes a message, and returns the notices that it has added to the set. It stops at the first that is forged.
+// Hear takes a message, and returns the notices that it has added to the set. It adds conflicts too, and stops at the first that is forged.
 func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news []identity.Notice, err error) {
 	switch kind := in.Byte(); {
 	case in.Err() != nil:
@@ -142,6 +152,8 @@ func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news []identity.Not
 				news = append(news, n)
 			}
 		}
+	default:
+		err = p.conflicts.hear(kind, in, set)
 	}
-	return news, in.Err()
+	return news, cmp.Or(err, in.Err())
 }

@@ -1,6 +1,7 @@
 package post
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -17,6 +18,9 @@ const (
 	peersFile    = "peers"
 	peersChanges = 8
 	saveGap      = time.Minute
+
+	// withCertificates begins the file. That of 0c78beb7 begins with the length of a name, and has only the keys for sealing.
+	withCertificates = 0
 )
 
 func (s *Service) noteChange(now time.Duration) {
@@ -25,25 +29,42 @@ func (s *Service) noteChange(now time.Duration) {
 	}
 }
 
+// use binds the node to a peer's key, should its name turn out to have another.
+func (s *Service) use(now time.Duration, p *peer) {
+	if !p.used {
+		p.used = true
+		s.noteChange(now)
+	}
+}
+
 func (s *Service) savePeers() {
-	var data []byte
+	data := []byte{withCertificates}
 	for _, half := range []map[wire.ID]*peer{s.peers.older, s.peers.recent} {
 		for _, id := range slices.Sorted(maps.Keys(half)) {
 			p := half[id]
-			data = append(wire.AppendBytes(data, p.name), p.key[:]...)
+			data = append(p.Certificate.Append(data), wire.Bit(p.used, 1))
 			data = binary.AppendUvarint(p.address.Anchors.Append(data), p.era)
 		}
 	}
 	s.unsaved, s.saveAt = 0, wire.Never
 	s.cache.Save(peersFile, data)
+	s.saveConflicts()
 }
 
 func (s *Service) loadPeers() {
-	for in := wire.NewReader(s.cache.Load(peersFile)); in.Len() > 0; {
-		p := newPeer(identity.ReadName(in))
-		copy(p.key[:], in.Take(len(p.key)))
+	data, whole := bytes.CutPrefix(s.cache.Load(peersFile), []byte{withCertificates})
+	for in := wire.NewReader(data); in.Len() > 0; {
+		var c identity.Certificate
+		if whole {
+			c = identity.ReadCertificate(in)
+		} else {
+			c.Name = identity.ReadName(in)
+			copy(c.Keys.Exchange[:], in.Take(len(c.Keys.Exchange)))
+		}
+		p := newPeer(c.Name)
+		p.Certificate, p.used = c, !whole || in.Byte() != 0
 		p.address.Anchors, p.era, p.cached = relay.ReadAnchors(in), in.Uvarint(), true
-		if in.Err() == nil && s.self.Notices.Of(p.name) == nil { // else the file may be older than the notice
+		if in.Err() == nil && s.self.Notices.Of(p.Name) == nil { // else the file may be older than the notice
 			s.peers.put(p)
 		}
 	}

@@ -115,7 +115,7 @@ func (s *Service) countLapse(now time.Duration, p *peer) {
 		return
 	}
 	p.lapsed = true
-	if limit, _ := s.Way(now, p.name); limit == (field.Limit{}) && s.Directory.Unhurried(now) &&
+	if limit, _ := s.Way(now, p.Name); limit == (field.Limit{}) && s.Directory.Unhurried(now) &&
 		p.lapses.Take(now, 1, lapseBurst, lapseGap) > 0 && !s.relay.Called(now, p.address.ID) {
 		s.relay.Call(now, p.address.ID)
 	}
@@ -143,8 +143,9 @@ func (s *Service) meetOnTrail(now time.Duration, id wire.ID) *peer {
 	if !ok {
 		return nil
 	}
-	p := newPeer(certificate.Name)
-	p.certify(certificate)
-	s.peers.put(p)
+	p := s.meet(certificate)
+	if p != nil {
+		s.peers.put(p)
+	}
 	return p
 }

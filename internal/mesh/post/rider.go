@@ -34,6 +34,6 @@ func (s *Service) Ridden(now time.Duration, id wire.ID, rider []byte) {
 	user, ok := s.User.(RiderUser)
 	if p := s.known(id); ok && p != nil {
 		p.knowsUs = true // its look-up brings it this node's record
-		user.Ridden(now, p.name, rider)
+		user.Ridden(now, p.Name, rider)
 	}
 }

@@ -49,7 +49,7 @@ func (s *Service) sendTwin(now time.Duration, p *peer, class Class, payload []by
 	if !searching && p.round.shunned == 0 || len(payload) > longestTwin || class == Keeping || class == Upkeep {
 		return
 	}
-	if limit, _ := s.Way(now, p.name); limit != (field.Limit{}) || s.Directory.Absent(p.address.ID) || !s.Directory.Unhurried(now) ||
+	if limit, _ := s.Way(now, p.Name); limit != (field.Limit{}) || s.Directory.Absent(p.address.ID) || !s.Directory.Unhurried(now) ||
 		searching && s.searches.Take(now, 1, searchBurst, searchGap) > 0 {
 		return
 	}

@@ -26,7 +26,7 @@ func wrapNonce(from wire.ID, unique []byte) []byte {
 // CanWrap reports whether a name's key is known.
 func (s *Service) CanWrap(to identity.Name) bool {
 	p := s.known(to.ID())
-	return p != nil && p.name == to && s.ready(p)
+	return p != nil && p.Name == to && s.ready(p)
 }
 
 // Recall asks for the key of a name that may have been off for long. Tries count from 0.
@@ -39,10 +39,12 @@ func (s *Service) Wrap(to identity.Name, data []byte) []byte {
 	if !s.CanWrap(to) {
 		return nil
 	}
+	p := s.known(to.ID())
 	s.count++
+	p.used = true
 	unique := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.boot), s.count)
 	front := append(s.self.Certificate.Append(make([]byte, 0, WrapOverhead+len(data))), unique...)
-	return s.known(to.ID()).cipher.Seal(front, wrapNonce(s.id, unique), data, []byte(wrapPurpose))
+	return p.cipher.Seal(front, wrapNonce(s.id, unique), data, []byte(wrapPurpose))
 }
 
 // Unwrap opens what that name has wrapped for this node, with keys that are not out. An answer can then be wrapped.
@@ -52,15 +54,14 @@ func (s *Service) Unwrap(from identity.Name, wrapped []byte) (data []byte, ok bo
 	if in.Err() != nil || certificate.Name != from || s.self.Notices.Overrule(certificate) || !certificate.IssuedBy(s.self.Authority) {
 		return nil, false
 	}
-	p := s.known(from.ID())
-	if p == nil {
-		p = newPeer(from)
-		p.certify(certificate)
-		s.peers.put(p)
+	p := s.meet(certificate)
+	if s.refuses(from) {
+		return nil, false
 	}
-	if !s.CanWrap(from) {
+	if s.peers.put(p); !s.CanWrap(from) {
 		return nil, false
 	}
 	data, err := p.cipher.Open(nil, wrapNonce(from.ID(), unique), in.Rest(), []byte(wrapPurpose))
+	p.used = p.used || err == nil
 	return data, err == nil
 }

@@ -35,6 +35,23 @@ func (r *Relay) Announce(n identity.Notice) error {
 	return err
 }
 
+// ReportConflict is like Announce. It fails for a pair that proves nothing.
+func (r *Relay) ReportConflict(c identity.Conflict) error {
+	news, err := r.self.Notices.AddConflict(c)
+	if news {
+		r.passOnConflicts()
+	}
+	return err
+}
+
+func (r *Relay) passOnConflicts() {
+	for slot := range r.ports {
+		if r.ports[slot].state != link.Closed {
+			r.Links.Wake(slot)
+		}
+	}
+}
+
 func (r *Relay) passOn(n identity.Notice, from int) {
 	r.News = append(r.News, n)
 	for slot := range r.ports {
@@ -55,7 +72,11 @@ func (r *Relay) nextGossip(port *port) link.Parcel {
 }
 
 func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
+	conflicts := r.self.Notices.AddedConflicts()
 	news, err := r.ports[slot].gossip.Hear(in, r.self.Notices)
+	if conflicts != r.self.Notices.AddedConflicts() {
+		r.passOnConflicts()
+	}
 	for _, n := range news {
 		r.passOn(n, slot)
 	}

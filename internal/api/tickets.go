@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"harborline.example/voltmesh/internal/access"
+)
+
+// Tickets are the part of a [Backend] that lets a link sign a browser in only once.
+type Tickets interface {
+	TicketKey() access.TicketKey
+	// These are like those of [access.Register].
+	Spent(access.Ticket) bool
+	Spend(_ context.Context, _ access.Ticket, claim string) bool
+}
+
+const (
+	redeemPath = "/v1/redeem"
+	leastClaim = 16
+)
+
+var errSpent = refusal(http.StatusUnauthorized, "link_used", "this link has been used, and works only once")
+
+func (s *server) ticketOf(r *http.Request) (access.Ticket, bool) {
+	if secret := strings.TrimSpace(secretOf(r)); strings.HasPrefix(secret, access.TicketPrefix) {
+		return s.backend.TicketKey().Open(secret)
+	}
+	return access.Ticket{}, false
+}
+
+// tokenOf lets a ticket stand for its token until it is spent, so a program may still take its token from a link.
+func (s *server) tokenOf(r *http.Request) (string, error) {
+	switch ticket, ok := s.ticketOf(r); {
+	case !ok:
+		return strings.TrimSpace(secretOf(r)), nil
+	case r.URL.Path != redeemPath && s.backend.Spent(ticket):
+		return "", errSpent
+	default:
+		return ticket.Token, nil
+	}
+}
+
+// redeem comes after the ticket's token has been found good on this listener.
+func (s *server) redeem(r *http.Request) (any, error) {
+	ticket, ok := s.ticketOf(r)
+	claim := r.Header.Get("Idempotency-Key")
+	if !ok || len(claim) < leastClaim {
+		return nil, badRequest("send a link's ticket in place of the token, and a random Idempotency-Key of at least %d characters", leastClaim)
+	}
+	if !s.backend.Spend(r.Context(), ticket, claim) {
+		return nil, errSpent
+	}
+	return map[string]string{"token": ticket.Token}, nil
+}

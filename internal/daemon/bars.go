@@ -1,0 +1,15 @@
+package daemon
+
+import (
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/node"
+)
+
+func (d *daemon) Barred(name identity.Name) (bar node.Bar) {
+	d.locked(func() {
+		if d.node != nil {
+			bar = d.node.Barred(name)
+		}
+	})
+	return bar
+}

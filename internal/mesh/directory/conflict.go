@@ -1,0 +1,88 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/field"
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Two homes that hold one name both register it, so the books of its group get both records and find the conflict.
+// Gossip spreads it from there, but stops at a node of 0c78beb7. So an answer about such a name carries the conflict
+// in place of a record, and each anchor tells its own member. An asker on 0c78beb7 skips that, and so learns neither key.
+
+// mostUnchecked bounds the names that wait for a cross-check.
+const mostUnchecked = 64
+
+// compare reports a conflict if two records are of different keys.
+func (v *view) compare(one, other []byte) {
+	a, errA := parseRecord(one)
+	b, errB := parseRecord(other)
+	if errA == nil && errB == nil {
+		v.relay.ReportConflict(identity.Conflict{a.Certificate, b.Certificate})
+	}
+}
+
+// proving puts a name's conflict in place of the record in a message of verbFound.
+func (v *view) proving(m message) message {
+	if c, open := v.self.Notices.Conflict(m.subject); open && len(m.body) > 0 {
+		m.verb, m.body = verbConflict, c.Append(nil)
+	}
+	return m
+}
+
+// hearConflict undoes that, so that the message still ends a look-up and brings anchors. The user takes no key from it.
+func (v *view) hearConflict(m message) (_ message, ok bool) {
+	in := wire.NewReader(m.body)
+	c := identity.ReadConflict(in)
+	if in.Close() != nil || c.Name().ID() != m.subject || v.relay.ReportConflict(c) != nil {
+		return m, false
+	}
+	m.verb, m.body = verbFound, (&Record{Certificate: c[0], Era: FirstEra}).appendClaim(nil)
+	return m, true
+}
+
+// warn tells a member of a conflict over its name, once for each time that it has shown its record.
+func (r *roll) warn(now time.Duration, id wire.ID, m *member) {
+	if c, open := r.self.Notices.Conflict(id); open && !m.warned {
+		m.warned = true
+		r.send(now, relay.Address{ID: id}, message{verb: verbConflict, subject: id, body: c.Append(nil)})
+	}
+}
+
+// listedBy returns the landmarks in reach whose pages list a node.
+func (b *book) listedBy(id wire.ID) (landmarks []wire.ID) {
+	for _, p := range b.pages {
+		if l, _, ok := p.latest(id); ok && l.present() && b.inReach(p.landmark) {
+			landmarks = append(landmarks, p.landmark)
+		}
+	}
+	return landmarks
+}
+
+// noteAsked has a name cross-checked, if it has as many anchors as one node can have and so may have more.
+func (c *clerk) noteAsked(id wire.ID, e entry) {
+	if len(e.mentions) == relay.MaxAnchors && len(c.unchecked) < mostUnchecked && !slices.Contains(c.unchecked, id) {
+		c.unchecked = append(c.unchecked, id)
+	}
+}
+
+// crossCheck is for the one pair of records in 63 whose stamps are equal, so that no book fetches the second. Such a name is
+// on more pages than a node has anchors, as one that has just moved is too. Their nearest and farthest are asked for its record.
+// Each call of the roll does so for one name at most.
+func (c *clerk) crossCheck(now time.Duration) {
+	for len(c.unchecked) > 0 && !c.busy(now) {
+		id := c.unchecked[0]
+		c.unchecked = c.unchecked[1:]
+		pages := slices.DeleteFunc(c.listedBy(id), func(landmark wire.ID) bool { return c.relay.Fields.Limit(landmark) != field.Limit{} })
+		if _, open := c.self.Notices.Conflict(id); !open && len(pages) > relay.MaxAnchors {
+			for _, landmark := range []wire.ID{slices.MinFunc(pages, c.byDistance), slices.MaxFunc(pages, c.byDistance)} {
+				c.send(now, relay.Address{ID: landmark}, message{verb: verbSeek, subject: id})
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"fmt"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// A Bar is why a node sends nothing to a name, though that may be on and in reach. Only the authority can lift one,
+// and mail waits for that. The zero value is none.
+type Bar string
+
+// The bars.
+const (
+	Revoked  Bar = "revoked"  // no keys have the name
+	Conflict Bar = "conflict" // two keys have it, and this node has used neither
+)
+
+// Barred returns what bars a name.
+func (n *Node) Barred(name identity.Name) Bar {
+	switch {
+	case n.self.Notices.Revoked(name):
+		return Revoked
+	case n.post.Disputed(name):
+		return Conflict
+	}
+	return ""
+}
+
+// A BarredError ends a trace to such a name.
+type BarredError struct {
+	Name identity.Name
+	Bar  Bar
+}
+
+func (e BarredError) Error() string {
+	if e.Bar == Revoked {
+		return fmt.Sprintf("%s is revoked: no node has that name until the authority gives it to new keys", e.Name)
+	}
+	return fmt.Sprintf("two nodes hold the name %s, so neither is written to until the authority gives it to new keys", e.Name)
+}

@@ -1,0 +1,143 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/node"
+)
+
+// withNamesake has not run yet. The node that the lab calls second has the name of first.
+func withNamesake(t *testing.T, options sim.Options, first, second identity.Name, links ...sim.Link) *sim.Network {
+	t.Helper()
+	net, err := sim.New(links, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	net.EnrolAgain(second, first)
+	return net
+}
+
+func warnedOf(net *sim.Network, name identity.Name, nodes ...identity.Name) bool {
+	return !slices.ContainsFunc(nodes, func(at identity.Name) bool { return !slices.Contains(net.Node(at).Status().Conflicts, name) })
+}
+
+// namesakesApart is a line that has been cut in the middle from the start. The homes at its ends are both n0.
+func namesakesApart(t *testing.T, options sim.Options, nodes int) (net *sim.Network, other identity.Name, rejoin func()) {
+	other = nth(nodes - 1)
+	net = withNamesake(t, options, "n0", other, line(nodes)...)
+	net.Cut(nth(nodes/2-1), nth(nodes/2))
+	net.Run(2 * time.Minute)
+	return net, other, func() {
+		t.Helper()
+		net.Restore(nth(nodes/2-1), nth(nodes/2))
+		if !net.RunUntil(time.Minute, func() bool { return warnedOf(net, "n0", "n0", other) }) {
+			t.Fatal("the homes are not warned")
+		}
+	}
+}
+
+func TestASenderKeepsToTheHomeThatItHasWrittenTo(t *testing.T) {
+	net, other, rejoin := namesakesApart(t, sim.Options{Seed: 1}, 12)
+	deliver(t, net, "n3", "n0", 10*time.Second)
+	rejoin()
+	if !warnedOf(net, "n0", "n3") {
+		t.Error("the sender is not warned")
+	}
+	deliver(t, net, "n3", "n0", 10*time.Second)
+	net.Run(5 * time.Second)
+	net.Kill("n3")
+	net.Start("n3")
+	net.Run(10 * time.Second)
+	deliver(t, net, "n3", "n0", 10*time.Second)
+
+	net.Kill("n0") // every way to the name now leads to the other home
+	net.Send("n3", offer("n0", 10))
+	if net.Run(5 * time.Minute); len(net.Inbox(other)) > 0 {
+		t.Error("the other home got the letter")
+	}
+	net.Start("n0")
+	if !net.RunUntil(2*time.Minute, func() bool { return len(net.Inbox("n0")) == 4 }) {
+		t.Errorf("the first home has %d letters", len(net.Inbox("n0")))
+	}
+}
+
+func TestAConflictOutlastsABlackoutAfterWhichOneHomeStaysOff(t *testing.T) {
+	net, other, rejoin := namesakesApart(t, sim.Options{Seed: 2}, 12)
+	rejoin()
+	net.Run(5 * time.Second)
+	for _, name := range net.Names() {
+		net.CutPower(name)
+	}
+	net.Wipe("n8") // its friends tell it
+	for _, name := range net.Names()[1:] {
+		net.Start(name)
+	}
+	net.Run(30 * time.Second)
+	for _, sender := range []identity.Name{"n4", "n8"} {
+		if bar := net.Node(sender).Barred("n0"); bar != node.Conflict {
+			t.Errorf("at %s the bar is %q", sender, bar)
+		}
+		net.Send(sender, offer("n0", 10))
+	}
+	if net.Run(2 * time.Minute); len(net.Inbox(other)) > 0 {
+		t.Error("the home that is on got mail")
+	}
+}
+
+func TestAConflictAddsNoSteadyTraffic(t *testing.T) {
+	idle := func(name identity.Name) uint64 {
+		net := withNamesake(t, sim.Options{Seed: 3}, name, "n24", grid(5)...)
+		net.Run(10 * time.Minute)
+		before := net.TotalCounters().Packets
+		net.Run(20 * time.Minute)
+		return net.TotalCounters().Packets - before
+	}
+	if with, without := idle("n0"), idle("n24"); with > without+without/50 {
+		t.Errorf("an idle network sends %d packets, against %d", with, without)
+	}
+}
+
+func TestAReplacedKeyIsNoConflict(t *testing.T) {
+	net := settled(t, 4, line(8)...)
+	deliver(t, net, "n5", "n0", 10*time.Second)
+	net.Kill("n5") // it will hear of the new keys late
+	net.Kill("n0")
+	net.Replace("n0")
+	net.Start("n0")
+	net.Run(time.Minute)
+	net.Start("n5")
+	net.Run(10 * time.Second)
+	deliver(t, net, "n5", "n0", 30*time.Second)
+	for _, name := range net.Names() {
+		if warnedOf(net, "n0", name) {
+			t.Errorf("%s is warned", name)
+		}
+	}
+}
+
+// One pair of records in 63 has the same stamp, as those of the last four seeds do.
+func TestTownsThatRejoinFindTheirNamesakesWhateverTheKeys(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 2, 3, 5, 84, 110, 136} {
+		const side = 6
+		other := nth(side*side - 1)
+		net := withNamesake(t, sim.Options{Seed: seed, Groups: 1 + int(seed%2)}, "n0", other, grid(side)...)
+		for i := range side {
+			net.Cut(nth(2*side+i), nth(3*side+i))
+		}
+		net.Run(time.Minute)
+		for i := range side {
+			net.Restore(nth(2*side+i), nth(3*side+i))
+		}
+		found := func() bool { return warnedOf(net, "n0", "n0", other) }
+		if net.RunUntil(time.Minute, found) {
+			continue
+		}
+		if net.Send(nth(3*side), offer("n0", 10)); !net.RunUntil(30*time.Second, found) {
+			t.Errorf("seed %d: the homes are not warned", seed)
+		}
+	}
+}
