@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
@@ -192,6 +193,22 @@ func TestMailForNobodyGoesToNobodyAndItsSenderIsTold(t *testing.T) {
 	for _, nobody := range []*client.Client{shelter.api, home.api, eve} {
 		holdsJust(t, nobody)
 	}
+}
+
+func TestASenderOn0c78beb7IsToldThatMailForNobodyHasExpired(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	members := buildRelease(t, "0c78beb7").town(2, [2]int{0, 1})
+	home, shelter := members[0], members[1]
+	shelter.kill()
+	shelter.start()
+	ana := shelter.withToken(shelter.do("person", "add", "ana"))
+	stray, err := home.api.Send(t.Context(), "anna@"+shelter.name, []byte("stray"), client.SendOptions{Deadline: time.Hour})
+	check(t, err)
+	home.do("send", "ana@"+shelter.name, "hers", "--wait")
+	eventually(t, "the failure", func() bool { sent, _ := home.api.Sent(t.Context(), stray.ID, 0); return sent.Reason == client.Expired })
+	holdsJust(t, ana, "hers")
+	holdsJust(t, shelter.api)
 }
 
 func TestForwardsAndStreamsGetOnlyTheMailThatTheyAreFor(t *testing.T) {
