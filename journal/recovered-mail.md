@@ -29,7 +29,7 @@ A node that has never caught up gives the same cursors as before.
 Two cases remain.
 
 - **More letters than a cursor can name.** Any subset of n letters may have had a copy, and so have been read in the lost term. A cursor of under n bits is the same for two subsets.
-  To skip a letter loses it in one history, and to show it repeats it in the other. It is shown, marked, with the same id. Any bound has this case. A longer one costs every call.
+  To skip a letter loses it in one history, and to show it repeats it in the other. It is shown, marked, with the same id, after a refusal that warns its reader. Any bound has this case. A longer one costs every call.
 - **A reader with no cursor.** It has read and acknowledged in the lost term, or it never came. Nothing that is left differs, so the letter is shown, and cannot even be marked.
 
 ## How much to mark
@@ -73,6 +73,35 @@ In a test the given-up one was linked for 30 s of that wait and then left for go
 A question holds nothing up, so a linked friend that has not answered in this boot is now asked. If it answers before the catch-up has chosen, it counts like any other, until it stops answering.
 To the model that is a later give-up or none, so it has no new rule. A friend that is given up after it has answered stays so, since the owner may have found it too slow.
 Past the choice the order is the limit above: a friend answers in the next moment, or never.
+
+## A cursor that cannot show its place
+
+Past 32 names, a cursor got repeats with only the mark `recovered`, and the list of outcomes repeated `unconfirmed` with no mark at all.
+
+| Option | Verdict |
+|---|---|
+| Let answers wait until a friend has stored what they show | Ends the case, but stops mail while friends cannot write, and makes `unconfirmed` late. |
+| Longer cursors | Any bound has the same case. |
+| Say in the promises that an id can repeat | A program that relies on its cursor would still act twice, unwarned. |
+| Refuse the cursor, and give one that skips the doubtful entries | Loses mail that the reader never had. |
+| **Refuse it once, and give the same place with a note that its reader was warned** | Chosen. The note holds until the next catch-up. |
+
+A program of an earlier release that keeps a cursor stops at the refusal, so it must be rare. It needs an entry that would be marked, and a name that gave way before the last catch-up.
+Names that give way while recovered mail is being read do not count, or every late disk with 33 letters would stop its reader.
+The node's own programs know a repeat by its id, so they read through one call that goes on by itself. So does a client that brings no cursor, which would have no way on.
+
+The first rule in the model refused only a cursor that had been in a lost stretch. `ok/recovered-full-cursor` then gave a double in 602,097 states, of a letter with an entry in each of two terms. The chosen rule holds in all 1,787,857.
+
+The judge had allowed a second `unconfirmed` after any lost disk. Once it demanded a warning, 4 of 1,200 seeds and then 5 of 3,000 failed, none of them with a full cursor.
+The cursor had named letters by number, and a letter that is lost whole, or lies on a lost branch, gets a new number when its client repeats the key.
+Names now go by id, and are dropped once the outcome is listed. So a name means that the last word on that id was `unconfirmed`, and to skip another is always right. That also removed the outbox's table of first numbers.
+
+## Two marks that no fault explained
+
+- **Seed 7002441.** Damage at a node and at its friend took the record of a term. The catch-up kept that term's entry as one that had turned up late, and a letter that was taken afterwards counted as having passed it.
+  The model counts only what was listed while the entry was missing, and the code now does too.
+- **Seed 1490412857.** A sender went back to an image, and gave its next letter a lower number than one that its destination had lost. When that one came back, the wrong letter of the two was marked.
+  A first guess was that the mark was right, since an image hides the order. But the same cause let the late letter come out of order with no mark. Of two such letters, the one that was taken in the later term now counts as the later.
 
 ## Wrong guesses
 

@@ -22,10 +22,7 @@ func (m *member) cutOnce() place {
 
 // behind returns a folder whose commands reach the node by a proxy, which loses the end of some answers.
 func (m *member) behind(cuts func(*http.Request) bool) place {
-	address, _, err := folder.Access(m.dir)
-	check(m.t, err)
-	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return m.proxied(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if r.URL.Path == "/healthz" || !cuts(r) {
 			node.ServeHTTP(w, r)
 			return
@@ -33,7 +30,15 @@ func (m *member) behind(cuts func(*http.Request) bool) place {
 		node.ServeHTTP(httptest.NewRecorder(), r)
 		w.Header().Set("Content-Length", "100")
 		w.Write([]byte("{"))
-	}))
+	})
+}
+
+// proxied returns a folder whose commands reach the node only by way of serve.
+func (m *member) proxied(serve func(w http.ResponseWriter, r *http.Request, node http.Handler)) place {
+	address, _, err := folder.Access(m.dir)
+	check(m.t, err)
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(w, r, node) }))
 	m.t.Cleanup(proxy.Close)
 	desk := &member{place: place{m.t, m.t.TempDir()}}
 	for _, file := range []string{folder.SettingsFile, "api.token"} {

@@ -80,6 +80,9 @@ func explain(err error) *client.Error {
 		code, text := explainClosed(closed)
 		return &client.Error{StatusCode: http.StatusServiceUnavailable, Code: code, Message: text, RetryAfter: time.Second}
 	}
+	if lost, ok := errors.AsType[*mail.LostPlace](err); ok {
+		return &client.Error{StatusCode: http.StatusConflict, Code: "lost_place", Message: err.Error(), Cursor: lost.Cursor}
+	}
 	for _, c := range causes {
 		if errors.Is(err, c.err) {
 			return &client.Error{StatusCode: c.status, Code: c.code, Message: err.Error(), RetryAfter: c.retryAfter}

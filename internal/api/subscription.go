@@ -99,8 +99,10 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 		return nil, err
 	}
 	return &topic{growth: deskOf(r).InboxGrowth, read: func(after string) (list []notification, _ string, _ error) {
-		r.Form.Set("after", after)
-		messages, cursor, err := look(1)
+		messages, cursor, err := mail.GoOn(after, func(after string) ([]mail.Message, string, error) { // ntfy has no way to warn
+			r.Form.Set("after", after)
+			return look(1)
+		})
 		for _, m := range messages {
 			list = append(list, notification{forward.OfMessage(MessageJSON(m)).Notification("mail"), m.Ahead, m.Behind})
 		}

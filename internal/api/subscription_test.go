@@ -115,6 +115,28 @@ func TestAPhoneGetsMailThatIsKeptForAnotherReader(t *testing.T) {
 	}
 }
 
+// losingPlace refuses the cursor "lost".
+type losingPlace struct{ keptForAnother }
+
+func (l losingPlace) InboxOf(_ identity.Name, after string, limit int) ([]mail.Message, string, error) {
+	if after == "lost" {
+		return nil, "", &mail.LostPlace{Cursor: "warned"}
+	}
+	return l.Inbox(after, limit)
+}
+
+func TestAPhoneGoesOnFromALostPlace(t *testing.T) {
+	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), deskKey{}, losingPlace{keptForAnother{newFake()}}), "GET", "/mail/json?reader=phone", nil)
+	r.ParseForm()
+	inbox, err := new(server).mailTopic(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if list, _, err := inbox.read("lost"); len(list) != 1 {
+		t.Errorf("got %+v, %v", list, err)
+	}
+}
+
 func TestTheIdOfALetterThatWasAheadFindsItsBookmark(t *testing.T) {
 	sub := subscription{given: new(bookmarks)}
 	had := pollOf(t, sub, "", "aF", func(*subscription) error { return nil })

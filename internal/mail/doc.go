@@ -53,7 +53,7 @@ package mail
 // files, unless a mount table lists it. From e73af8b, an empty mount point that is bound to data/ is enough. So is an
 // old store that gives read errors for over 30 s. Incoming mail comes
 // twice only if a further loss takes its acknowledgement and every record of the catch-up, and its reader has no cursor
-// or has since read over 32 older letters. Outgoing mail fails before its deadline if:
+// or has had a [LostPlace], which takes over 32 older letters or five further catch-ups. Outgoing mail fails before its deadline if:
 //   - it was accepted on an old image;
 //   - its destination is short of room, or 10,000 more letters have followed it;
 //   - it repeats a key whose first try had failed on the returning disk, or is of an alert whose retry has run out;

@@ -44,7 +44,7 @@ func (l listing[I, T]) read(p *Past, now time.Duration, after string, limit int)
 	c, room := p.parse(l.feed, after), mail.PageBytes
 	if c.later != "" && len(unpassed(l.items, c)) > 0 { // nothing is shown to a cursor that is bad, or ahead of the log
 		if _, _, err := l.later(now, c.later, 1); err != nil && err != error(maillog.ErrUnsure) {
-			return nil, "", err
+			return nil, "", p.refusal(l.feed, c, err)
 		}
 	}
 	for items := unpassed(l.items, c); len(items) > 0; {
@@ -72,9 +72,18 @@ func (l listing[I, T]) read(p *Past, now time.Duration, after string, limit int)
 	if err == nil {
 		list, c.later = append(list, more...), later
 	} else if len(list) == 0 {
-		return nil, "", err
+		return nil, "", p.refusal(l.feed, c, err)
 	}
 	return list, p.format(l.feed, c), nil
+}
+
+// refusal completes the cursor that an error of the box has, if any.
+func (p *Past) refusal(feed format1.Feed, c cursor, err error) error {
+	if lost, ok := errors.AsType[*mail.LostPlace](err); ok {
+		c.later = lost.Cursor
+		return &mail.LostPlace{Cursor: p.format(feed, c)}
+	}
+	return err
 }
 
 // Inbox returns at most limit messages after a cursor of any format, and the cursor to go on from.
@@ -136,7 +145,7 @@ func (p *Past) Ack(now time.Duration, text string, done func(error)) {
 		p.ack(now, c, done)
 		return
 	}
-	if _, _, err := p.behind.Inbox(now, c.later, 1); err != nil && err != error(maillog.ErrUnsure) { // nothing may be freed on a bad cursor
+	if _, err := p.behind.Join(now, "", c.later); err != nil { // nothing may be freed on a bad cursor
 		done(err)
 		return
 	}

@@ -1,13 +1,18 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // recovered is how a reader notes messages that are marked so.
@@ -36,6 +41,44 @@ func TestMailOnADiskThatComesBackIsRecoveredForAReaderThatMayHaveGoneOn(t *testi
 	w.write(0, "m3")
 	r.gets("m2", "m1 (recovered)", "m3")
 	(&reader{towns: w}).gets("m1 (recovered)", "m2", "m3") // it may be the same one, without its cursor
+}
+
+func TestMailThatIsBackBeforeAnyLaterLetterIsNotMarked(t *testing.T) {
+	t.Parallel()
+	w := withNoCopyOfM1(t)
+	w.mountLate("clinic", func() {})
+	w.write(0, "m2")
+	w.Run(resumption)
+	w.lose("clinic")
+	(&reader{towns: w}).gets("m1", "m2")
+}
+
+func TestTheLateLetterIsTheOneMarkedThoughItsSendersImageGaveTheNextALowerNumber(t *testing.T) {
+	t.Parallel()
+	w, senders := twoTowns(t, 1, 1, 10_000), []identity.Name{"home", "h1"}
+	w.onlyShortLettersFit("clinic", "c1")
+	for _, name := range senders {
+		w.Snapshot(name)
+	}
+	for range 20 { // to use up numbers
+		w.accept(labelled("absent", "", 0))
+	}
+	w.write(mail.MaxBody, "m1")
+	w.Run(resumption)
+	for _, name := range senders {
+		w.Kill(name)
+		w.RollbackImage(name)
+	}
+	r := &reader{towns: w}
+	w.mountLate("clinic", func() {
+		w.Start("home")
+		w.Start("h1")
+		w.Run(resumption)
+		w.write(0, "m2")
+		r.gets("m2")
+	})
+	r.gets("m2", "m1 (recovered)")
+	(&reader{towns: w}).gets("m1 (recovered)", "m2")
 }
 
 func TestMailIsRecoveredForAReaderThatOnlyAcknowledges(t *testing.T) {
@@ -89,16 +132,67 @@ func readInALostTerm(t *testing.T, count int) (*reader, []string) {
 	return r, later
 }
 
-func TestACursorNamesTheLettersOfALostTermAndTheRestAreRecovered(t *testing.T) {
+func TestACursorNamesTheLettersOfALostTerm(t *testing.T) {
 	t.Parallel()
-	for _, count := range []int{1, feed.MostNames, feed.MostNames + 2} {
+	for _, count := range []int{1, feed.MostNames} {
 		r, later := readInALostTerm(t, count)
-		r.gets(slices.Concat(later, recovered("m1"), recovered(later[:max(0, count-feed.MostNames)]...))...)
+		r.gets(append(later, recovered("m1")...)...)
 	}
 }
 
-func TestACursorRepeatsNoneOfManyLettersOfALostTerm(t *testing.T) {
-	knownissue.Expect(t, "A recovered message can come twice")
+// isRefused reads until the cursor has lost its place, and returns the one to go on from.
+func (r *reader) isRefused() (from string) {
+	r.t.Helper()
+	r.within(resumption, "the cursor to be refused", func() bool {
+		read, err := r.page(&r.cursor)
+		if len(read) > 0 {
+			r.t.Fatal("with no warning, the reader got", read)
+		}
+		lost, refused := errors.AsType[*mail.LostPlace](err)
+		if refused {
+			from = lost.Cursor
+		}
+		return refused
+	})
+	return from
+}
+
+func TestACursorThatCannotNameTheLettersOfALostTermIsRefusedBeforeAnyRepeat(t *testing.T) {
+	t.Parallel()
 	r, later := readInALostTerm(t, feed.MostNames+2)
-	r.gets(append(later, recovered("m1")...)...)
+	r.isRefused()
+	r.lose("clinic") // the answer may have been lost, so the same cursor gets it again
+	r.cursor = r.isRefused()
+	r.gets(slices.Concat(later, recovered("m1", "m2", "m3"))...)
+	r.write(0, "new")
+	r.gets(slices.Concat(later, recovered("m1", "m2", "m3"), []string{"new"})...)
+}
+
+func TestACursorOf0c78beb7WithNoRoomLeftIsRefusedToo(t *testing.T) {
+	t.Parallel()
+	r, _ := readInALostTerm(t, feed.MostNames+2)
+	r.cursor = strings.Join(slices.Delete(strings.Split(r.cursor, "~"), 2, 3), "~")
+	r.isRefused()
+}
+
+func TestOnlyAClientThatBringsTheCursorIsToldOfItsLostPlace(t *testing.T) {
+	t.Parallel()
+	r, _ := readInALostTerm(t, feed.MostNames+2)
+	r.isRefused()
+	r.Do("clinic", func(n *node.Node, now time.Duration) {
+		all := readers.Of(n)
+		all.Add(now, "slow", func(error) {})
+		all.Add(now, "alarm", func(error) {})
+		own, cursor, err := n.Tray(mail.OwnTray).Inbox(now, r.cursor, 1)
+		if len(own) != 1 || !own[0].Recovered {
+			t.Error("the node's own programs get", own, err)
+		}
+		all.Ack(now, "alarm", cursor, func(error) {})
+		if list, _, err := all.Inbox(now, "alarm", "", 100); len(list) != 2 || !list[0].Recovered {
+			t.Error("a reader that keeps no cursor gets", list, err)
+		}
+		if list, _, err := all.Inbox(now, "alarm", r.cursor, 100); !errors.As(err, new(*mail.LostPlace)) {
+			t.Error("once another program was warned, a reader with the cursor gets", list, err)
+		}
+	})
 }

@@ -385,6 +385,5 @@ func listsAFullPersonsFailureOnce(t *testing.T, restarts bool) {
 func TestAFullPersonsFailureIsListedOnce(t *testing.T) { listsAFullPersonsFailureOnce(t, false) }
 
 func TestAFullPersonsFailureIsListedOnceAfterAFurtherRestart(t *testing.T) {
-	knownissue.Expect(t, "A failure can be listed twice")
 	listsAFullPersonsFailureOnce(t, true)
 }

@@ -26,6 +26,9 @@ func remarks(m client.Message) (text string) {
 	if m.Urgent {
 		text += ", urgent"
 	}
+	if m.Recovered {
+		text += ", recovered"
+	}
 	if len(m.Ask) > 0 {
 		text += fmt.Sprintf(", reply to %s with one of %q", m.ID, m.Ask)
 	}
@@ -46,6 +49,11 @@ func main() {
 	}
 	for ctx, cursor := context.Background(), ""; ; {
 		page, err := node.Inbox(ctx, cursor, 30*time.Second)
+		if from, lost := client.LostPlace(err); lost {
+			log.Print("the node has lost a disk: recovered messages may be repeats")
+			cursor = from
+			continue
+		}
 		if len(page.Messages) > 0 {
 			for _, message := range page.Messages {
 				if _, err := fmt.Printf("%s%s: %q\n", message.From, remarks(message), message.Body); err != nil {

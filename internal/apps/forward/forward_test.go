@@ -19,6 +19,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
 
@@ -282,6 +283,23 @@ func (s skipping) Next(reader identity.Name, after string) ([]client.Message, st
 		after = "1"
 	}
 	return s.numbered.Next(reader, after)
+}
+
+// losingPlace refuses the cursor behind the first message.
+type losingPlace struct{ numbered }
+
+func (l losingPlace) Next(reader identity.Name, after string) ([]client.Message, string, error) {
+	if after == "1" {
+		return nil, "", &mail.LostPlace{Cursor: "01"}
+	}
+	return l.numbered.Next(reader, after)
+}
+
+func TestAForwardGoesOnFromALostPlace(t *testing.T) {
+	f := &forward{node: losingPlace{}, taken: "1"}
+	if next, cursor, err := f.next(); len(next) != 1 || next[0].ID != "2" || cursor != "2" {
+		t.Error(next, cursor, err)
+	}
 }
 
 func TestASkipEndsTheForwardsPause(t *testing.T) {

@@ -14,6 +14,13 @@ func (j *judge) takeMark(row int, reader uint, at time.Duration) {
 	}
 }
 
+// takeWarning is for the first time that a node tells a reader of one list that its cursor has lost its place.
+func (j *judge) takeWarning(node int, at time.Duration) {
+	if j.r.Counts["lost_place"]++; j.lives[node].lost(dawn, at) > at {
+		j.falseStatus(j.aboutNode(node, at), "said %s that a cursor had lost its place, with no lost disk", moment(at))
+	}
+}
+
 // readBeforeADoubt reports whether a reader had a row before a loss that left its node unsure of its history.
 // Whether the row may come again is judged apart from this.
 func (j *judge) readBeforeADoubt(row int, reader uint, by time.Duration) bool {

@@ -59,14 +59,18 @@ func (r *run) outcomeReader(m *member) *reader {
 	if r.Clients.Of(m.node) == scenario.NoCursor {
 		return r.forgetfulOutcomeReader(m)
 	}
-	cursor := r.past.outcomes[m.node]
+	cursor, warned := r.past.outcomes[m.node], false
 	return &reader{read: func(ctx context.Context, b *boot, wait time.Duration) (bool, error) {
 		page, err := b.client.Outcomes(ctx, cursor, wait)
+		if from, lost := client.LostPlace(err); lost {
+			cursor, warned = from, true
+			page, err = b.client.Outcomes(ctx, cursor, wait)
+		}
 		if err != nil {
 			return false, err
 		}
 		cursor = page.Cursor
-		r.noteOutcomes(m, page.Outcomes, cursor)
+		r.noteOutcomes(m, page.Outcomes, cursor, warned)
 		return len(page.Outcomes) > 0, nil
 	}}
 }
@@ -85,6 +89,9 @@ func (r *run) forgetfulOutcomeReader(m *member) *reader {
 		var feed []client.Outcome
 		for more := true; more; wait = 0 {
 			page, err := b.client.Outcomes(ctx, after, wait)
+			if from, lost := client.LostPlace(err); lost { // a node can catch up in the middle of a boot
+				page, err = b.client.Outcomes(ctx, from, wait)
+			}
 			if err != nil {
 				return false, err
 			}
@@ -102,7 +109,7 @@ func (r *run) forgetfulOutcomeReader(m *member) *reader {
 				known[id], news = stateOf(o), append(news, o)
 			}
 		}
-		r.noteOutcomes(m, news, "")
+		r.noteOutcomes(m, news, "", false)
 		return len(feed) > 0, nil
 	}}
 }
@@ -111,10 +118,10 @@ func stateOf(o client.Outcome) history.State {
 	return history.StateOf(string(o.State), string(o.Reason))
 }
 
-func (r *run) noteOutcomes(m *member, outcomes []client.Outcome, cursor string) {
+func (r *run) noteOutcomes(m *member, outcomes []client.Outcome, cursor string, warned bool) {
 	e := journal.Entry{At: r.stamp(), Cursor: cursor}
 	for _, o := range outcomes {
-		e.Outcomes = append(e.Outcomes, history.Outcome{Node: m.node, At: e.At, ID: history.IDOf(o.ID), State: stateOf(o)})
+		e.Outcomes = append(e.Outcomes, history.Outcome{Node: m.node, At: e.At, ID: history.IDOf(o.ID), State: stateOf(o), Warned: warned})
 	}
 	if len(e.Outcomes) > 0 {
 		r.note(e)
@@ -137,13 +144,18 @@ func (r *run) inboxReader(acking context.Context, m *member, which int) *reader 
 	if which == 1 || kind != scenario.TwoReaders {
 		go r.acknowledge(acking, m, unacknowledged)
 	}
+	warned := false
 	return &reader{rest, func(ctx context.Context, b *boot, wait time.Duration) (bool, error) {
 		page, err := b.client.Inbox(ctx, cursor, wait)
+		if from, lost := client.LostPlace(err); lost {
+			cursor, warned = from, true
+			page, err = b.client.Inbox(ctx, cursor, wait)
+		}
 		if err != nil {
 			return false, err
 		}
 		cursor = page.Cursor
-		if r.noteReads(m, which, page) {
+		if r.noteReads(m, which, page, warned) {
 			select {
 			case <-unacknowledged: // the newer cursor covers it
 			default:
@@ -158,7 +170,7 @@ func (r *run) inboxReader(acking context.Context, m *member, which int) *reader 
 func (r *run) forgetfulInboxReader(m *member) *reader {
 	return &reader{read: func(ctx context.Context, b *boot, wait time.Duration) (bool, error) {
 		page, err := b.client.Inbox(ctx, "", wait)
-		if err != nil || !r.noteReads(m, 0, page) {
+		if err != nil || !r.noteReads(m, 0, page, false) {
 			return false, err
 		}
 		asked := r.stamp()
@@ -175,7 +187,7 @@ func (r *run) forgetfulInboxReader(m *member) *reader {
 }
 
 // noteReads reports whether the page has messages, which are now on record.
-func (r *run) noteReads(m *member, reader int, page client.InboxPage) bool {
+func (r *run) noteReads(m *member, reader int, page client.InboxPage, warned bool) bool {
 	e := journal.Entry{At: r.stamp(), Cursor: page.Cursor}
 	for _, message := range page.Messages {
 		from, known := r.index[message.From]
@@ -184,7 +196,7 @@ func (r *run) noteReads(m *member, reader int, page client.InboxPage) bool {
 		}
 		e.Reads = append(e.Reads, history.Read{
 			Node: m.node, At: e.At, ID: history.IDOf(message.ID), From: from, Reader: reader,
-			Hops: message.Hops, Bytes: len(message.Body), Digest: history.Digest(message.Body), Recovered: message.Recovered,
+			Hops: message.Hops, Bytes: len(message.Body), Digest: history.Digest(message.Body), Recovered: message.Recovered, Warned: warned,
 		})
 	}
 	return len(e.Reads) > 0 && r.note(e)

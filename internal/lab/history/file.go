@@ -151,7 +151,7 @@ func (h *History) records(c codec) {
 		field(c, &o.Node, 0)
 		field(c, &o.At, previous.At)
 		c.id(&o.ID)
-		field(c, &o.State, 0)
+		o.flags(c)
 	})
 	list(c, &h.Applied, func(a, previous *Applied) {
 		field(c, &a.Fault, previous.Fault)
@@ -169,17 +169,32 @@ func (h *History) records(c codec) {
 	})
 }
 
-// flags moves the reader and the mark as one number.
+// These bits lie above a read's reader, or an outcome's state.
+const recoveredBit, warnedBit = 2, 16
+
+// flags moves the reader and the marks as one number.
 func (r *Read) flags(c codec) {
-	const recovered = 2
-	before := r.Reader
-	if r.Recovered {
-		before |= recovered
-	}
+	before := r.Reader | bit(r.Recovered, recoveredBit) | bit(r.Warned, warnedBit)
 	moved := before
 	if field(c, &moved, 0); moved != before {
-		r.Reader, r.Recovered = moved&^recovered, moved&recovered != 0
+		r.Reader, r.Recovered, r.Warned = moved&^(recoveredBit|warnedBit), moved&recoveredBit != 0, moved&warnedBit != 0
 	}
+}
+
+// flags moves the state and the mark as one number.
+func (o *Outcome) flags(c codec) {
+	before := int(o.State) | bit(o.Warned, warnedBit)
+	moved := before
+	if field(c, &moved, 0); moved != before {
+		o.State, o.Warned = State(moved&^warnedBit), moved&warnedBit != 0
+	}
+}
+
+func bit(set bool, value int) int {
+	if set {
+		return value
+	}
+	return 0
 }
 
 // list grows the items only as their bytes arrive, so a false length costs no memory.

@@ -27,7 +27,7 @@ func TestAQuickSlice(t *testing.T) {
 		{"single entries are freed", `without/(free-only-that|keep-free)`, true, 2},
 		{"and only those", `without/(free-only-that|keep-free)`, false, 2},
 		{"marks hold", `ok/recovered(-and-friend|-no-cursor)?`, false, 3},
-		{"marks are needed", `without/(mark-overtaken|mark-past-lost-stretch|mark-with-no-older-cursor|cursor-names-letters)`, false, 4},
+		{"marks are needed", `without/(mark-overtaken|mark-past-lost-stretch|mark-with-no-older-cursor|cursor-names-letters|refuse-lost-place)`, false, 5},
 		{"what a friend brings back is needed", `without/keep-given-up`, false, 1},
 		{"what a friend brings back is enough", `without/keep-given-up`, true, 1},
 		{"what outlives a trim or a term needs its rules", `without/(list-all-replaced|strike-old-entries)`, false, 2},

@@ -113,8 +113,11 @@ type reader struct {
 	joined bool  // the cursor was given out after the join
 	holes  set   // see pass.go
 
-	trail [maxTerms]uint8 // in late runs: at, for each term
-	named uint8           // and the letters that its cursor names
+	trail   [maxTerms]uint8 // in late runs: at, for each term
+	named   uint8           // and the letters that its cursor names
+	namedIn uint8           // the term in which it last named one
+	gaveWay bool            // a full cursor has lost a name of an earlier term
+	warned  uint8           // the term in which its cursor was last refused, plus 1
 
 	// The judge's.
 	seen    uint8 // ids

@@ -149,13 +149,21 @@ func (m *model) readLate() {
 		passed |= listed & m.listedWithout(e, b)
 	}
 	recovered := m.recovered(b, passed, trail...)
+	m.forgetNames(&r)
+	warned := r.warned == e.term+1
+	if recovered && r.gaveWay && r.named&(1<<l) == 0 && !warned && !m.without(refuseLostPlace) {
+		m.judgeMark()
+		n.reader.warned = e.term + 1
+		m.finish("refuses the reader's cursor, and gives it one to go on from, before letter", dst, -1, l, false)
+		return
+	}
 	what := "shows the reader letter"
 	switch {
 	case r.named&(1<<l) != 0:
 		what = "skips, as the cursor names it, letter"
 	case r.seen&(1<<l) != 0 && m.forgetful:
 		what = "shows the reader again letter"
-	case r.seen&(1<<l) != 0 && !(recovered && m.fullCursor):
+	case r.seen&(1<<l) != 0 && !(recovered && warned):
 		m.breaks(readerTwice)
 	case recovered && !m.waits: // a node that can tell must keep the order
 		m.judgeMark()

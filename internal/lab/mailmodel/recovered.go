@@ -48,8 +48,18 @@ func (m *model) knows(e *end, p position, from uint8) bool {
 
 // name notes a letter in the cursor, after a catch-up.
 func (m *model) name(r *reader, l uint8) {
-	if m.from.ends[dst].term != 0 && !m.fullCursor && !m.without(cursorNamesLetters) {
-		r.named |= 1 << l
+	if term := m.from.ends[dst].term; term != 0 && !m.without(cursorNamesLetters) {
+		if r.named |= 1 << l; m.fullCursor {
+			r.namedIn = term
+		}
+	}
+}
+
+// forgetNames has a full cursor lose its names with their term. Within one term they stand in for the code's rule that
+// a log lists only one entry of each letter, which the model lacks.
+func (m *model) forgetNames(r *reader) {
+	if m.fullCursor && r.named != 0 && r.namedIn != m.from.ends[dst].term {
+		r.named, r.gaveWay = 0, true
 	}
 }
 

@@ -108,6 +108,7 @@ const (
 	markPastLostStretch
 	markWithNoOlderCursor
 	cursorNamesLetters
+	refuseLostPlace
 	freeOnlyThat
 	barIsWritten
 	barHasAnEnd

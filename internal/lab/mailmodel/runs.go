@@ -294,6 +294,7 @@ var runs = []run{
 	system("without/mark-with-no-older-cursor", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, forgetful, patient, without(markWithNoOlderCursor), marked),
 	system("without/mark-past-lost-stretch", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, without(markPastLostStretch), marked),
 	system("without/cursor-names-letters", sound, side{1, 0, 2, 0}, 2, 1, late, noRoom, cursor, patient, without(cursorNamesLetters), marked),
+	system("without/refuse-lost-place", sound, side{1, 0, 2, 0}, 2, 1, late, noRoom, fullCursor, patient, without(refuseLostPlace), marked),
 	system("without/keep-unseen", sound, side{1, 0, 1, 0}, 1, 1, late, noRoom, patient, without(keepUnseen), only(lostData)),
 	system("without/position-names-term", sound, side{1, 0, 1, 0}, 1, 2, late, noRoom, cursor, patient, without(positionNamesTerm), only(readerHidden)),
 	system("without/lost-term-had-nothing", sound, side{1, 0, 1, 2}, 3, 2, late, amnesia, cursor, patient, without(lostTermHadNothing), only(readerHidden)),

@@ -22,6 +22,16 @@ func TestMailThatComesOutOfOrderIsMarkedAsRecovered(t *testing.T) {
 	}
 }
 
+// In the first, damage takes the record of a term. In the second, a sender goes back to an image.
+func TestMailThatKeptItsOrderIsNotMarked(t *testing.T) {
+	long.Test(t)
+	for _, seed := range []uint64{7002441, 1490412857} {
+		if r := NewTrial(seed, AtAll).Run(); fails(r) {
+			t.Error(r)
+		}
+	}
+}
+
 // Which records the damage takes goes by the run's seed, and about one in fifteen shows it.
 func TestACursorKnowsALetterWhoseSecondEntryIsLostWithItsCatchUp(t *testing.T) {
 	long.Test(t)

@@ -33,8 +33,8 @@ type client struct {
 
 	station       *station
 	kind          scenario.Clients
-	cursors       [2]string // of the inbox, for each reader
-	outcomeCursor string
+	cursors       [2]place // in the inbox, for each reader
+	outcomeCursor place
 	page          []string // the ids that a client with no cursor is to acknowledge
 	watched       []watched
 	alerts        []*alert
@@ -44,6 +44,12 @@ type client struct {
 
 	received []Received // these two are kept only when no scenario is playing
 	outcomes []Outcome
+}
+
+// A place is a reader's cursor, and whether the node has ever said that it was lost.
+type place struct {
+	cursor string
+	warned bool
 }
 
 // A call is one that may take effect although a kill breaks it.
@@ -205,7 +211,7 @@ func (c *client) readOldest() {
 		c.failed(err)
 		return
 	}
-	c.cursors[0], c.page = cursor, nil
+	c.cursors[0].cursor, c.page = cursor, nil
 	for _, m := range messages {
 		c.page = append(c.page, m.ID)
 		c.gotMessage(m, 0)
@@ -213,14 +219,18 @@ func (c *client) readOldest() {
 }
 
 // follow reads a list from its cursor to its end.
-func follow[T any](c *client, cursor *string, page func(time.Duration, string, int) ([]T, string, error), got func(T)) {
+func follow[T any](c *client, at *place, page func(time.Duration, string, int) ([]T, string, error), got func(T)) {
 	for {
-		entries, next, err := page(c.station.clock(), *cursor, pageSize)
+		entries, next, err := page(c.station.clock(), at.cursor, pageSize)
+		if lost, ok := errors.AsType[*mail.LostPlace](err); ok {
+			*at = place{lost.Cursor, true}
+			entries, next, err = page(c.station.clock(), at.cursor, pageSize) // a second refusal counts as an error
+		}
 		if err != nil {
 			c.failed(err)
 			return
 		}
-		*cursor = next
+		at.cursor = next
 		if len(entries) == 0 {
 			return
 		}
@@ -240,7 +250,7 @@ func (c *client) acknowledger() int {
 
 func (c *client) acknowledge() {
 	s, page, asked, boot := c.station, c.page, c.station.shard.now, c.station.boots
-	s.node.Ack(s.clock(), c.cursors[c.acknowledger()], func(err error) {
+	s.node.Ack(s.clock(), c.cursors[c.acknowledger()].cursor, func(err error) {
 		switch {
 		case err != nil:
 			c.retry(err, func() {

@@ -79,14 +79,41 @@ func (in *Inbox) findDisplacedOfOne(taken []*verdict) {
 		}
 		d := displaced{forgotten: spliced && v.number.Less(v.from.oldest)}
 		for at, list := range stretches {
-			if i := sort.Search(len(list), func(i int) bool { return !in.turnOf(list[i]).Less(in.turnOf(v)) }); at != own && i < len(list) {
-				d.by = append(d.by, list[i].Item)
+			if later := in.firstFrom(v, list); later != nil && at != own && !at.cameAfter(own) {
+				d.by = append(d.by, later.Item)
 			}
 		}
 		if d.by != nil || d.forgotten {
 			in.displaced[v] = d
 		}
 	}
+}
+
+// cameAfter reports whether a stretch was begun only once a late one was back. No reader has had it without that one.
+func (s stretch) cameAfter(late stretch) bool {
+	return late.keptIn != 0 && s.keptIn == 0 && late.keptIn <= s.term
+}
+
+// firstFrom returns the first verdict of a stretch that is on the same letter as v or a later one, or nil.
+func (in *Inbox) firstFrom(v *verdict, list []*verdict) *verdict {
+	if in.renumbered(v, list[0]) {
+		return list[0]
+	}
+	i := sort.Search(len(list), func(i int) bool { return !in.turnOf(list[i]).Less(in.turnOf(v)) })
+	if i == len(list) || in.renumbered(list[i], v) {
+		return nil
+	}
+	return list[i]
+}
+
+// renumbered reports whether the second letter is the later one though its number is no higher. Only a sender that has gone back
+// to an image uses a term's numbers again, in another boot. A destination that has lost the first letter does not notice that.
+func (in *Inbox) renumbered(first, second *verdict) bool {
+	a, b := first.number.Mark, second.number.Mark
+	_, unplaced := in.log.Past.Late(maillog.MarkOf(first.Key))
+	sameLetter := !second.Alias.None() || first.tag.Keyed() && first.tag == second.tag
+	return first.from.name != in.Name && a.Term == b.Term && a.Boot != b.Boot && b.Place <= a.Place &&
+		first.Key.Term < second.Key.Term && !unplaced && !sameLetter
 }
 
 // recovered reports whether a reader may have had an entry's letter already, or a later one of its sender. Only a
@@ -116,8 +143,10 @@ func (in *Inbox) named(names *feed.Names, m *mail.Message) bool {
 	if names.Has(name) {
 		return true
 	}
-	if !m.Recovered || !names.Full() {
-		names.Add(name)
+	if m.Recovered {
+		names.AddIfRoom(in.log, name)
+	} else {
+		names.Add(in.log, name)
 	}
 	return false
 }

@@ -42,7 +42,10 @@ func (d ownDesk) Outcomes(now time.Duration, after string, limit int) ([]mail.Ou
 		}
 		return list, err
 	})
-	if err == nil && len(lapsed) > 0 {
+	if err == feed.ErrLostPlace {
+		err = feed.Warn(d.box.log, after, mail.OwnTray)
+	}
+	if err == nil && !lapsed.Empty() {
 		cursor += lapsed.Suffix(mail.OwnTray)
 	}
 	return list, cursor, err
@@ -58,10 +61,18 @@ func (d ownDesk) Inbox(now time.Duration, after string, limit int) ([]mail.Messa
 		return nil, "", err
 	}
 	list, err := d.box.inbox.ReadTray(now, d.tray, &c, &names, limit)
+	if err == feed.ErrLostPlace {
+		err = feed.Warn(d.box.log, after, d.tray)
+	}
 	if err != nil {
 		return nil, "", err
 	}
 	return list, c.Format(d.box.log, feed.Inbox) + names.Suffix(d.tray), nil
+}
+
+// InboxOnce is [Box.Inbox].
+func (t Tray) InboxOnce(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	return t.desk().Inbox(now, after, limit)
 }
 
 // cursor reads one of the desk's tray.

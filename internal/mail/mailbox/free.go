@@ -72,7 +72,7 @@ func (d ownDesk) Join(now time.Duration, a, b string) (string, error) {
 		return "", err
 	}
 	both[0].Join(both[1])
-	names.Join(more)
+	names.Join(d.box.log, more)
 	return both[0].Format(d.box.log, feed.Inbox) + names.Suffix(d.tray), nil
 }
 

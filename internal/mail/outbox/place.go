@@ -39,8 +39,6 @@ func (o *Outbox) list(m *message) {
 	}
 }
 
-const mostFirstNumbers = 1024
-
 // leaveSiding puts a letter in line.
 func (o *Outbox) leaveSiding(now time.Duration, m *message, body []byte) {
 	presumed, was := m.presumed, m.number
@@ -49,10 +47,6 @@ func (o *Outbox) leaveSiding(now time.Duration, m *message, body []byte) {
 	m.number, m.size, m.presumed = none, len(body)+len(m.trailer), presumed
 	o.number(now, m, body, nil)
 	o.repeatPurge(now, was, body)
-	if o.firstNumbers == nil || len(o.firstNumbers) == mostFirstNumbers {
-		o.firstNumbers = map[mark.Mark]mark.Mark{}
-	}
-	o.firstNumbers[m.number] = o.placeOf(m)
 }
 
 // leaveToLapse comes just before a lapse. The destination then refuses the letter by its key, which no loss here undoes.

@@ -39,6 +39,7 @@ func openAPI(dir, address string) (*api, error) {
 type answer struct {
 	status int // or record.NotSent or record.Broken
 	header http.Header
+	warned bool // see page
 
 	outcome
 	Copies      int
@@ -76,6 +77,16 @@ func (o outcome) word() string {
 		return o.State
 	}
 	return o.State + "/" + o.Reason
+}
+
+// page reads a list after a cursor. If that has lost its place, it goes on from the one that it is given, and says so.
+func (a *api) page(ctx context.Context, list, cursor string, wait time.Duration) answer {
+	got := a.pageAfter(ctx, list, cursor, wait)
+	if got.status == http.StatusConflict && got.Code == "lost_place" {
+		got = a.pageAfter(ctx, list, got.Cursor, wait)
+		got.warned = true
+	}
+	return got
 }
 
 // call makes one request. The key, if any, is its Idempotency-Key.
@@ -117,7 +128,7 @@ func (a *api) ack(ctx context.Context, cursor string) answer {
 }
 
 // page reads the inbox, the outbox or the outcomes after a cursor, which may be empty.
-func (a *api) page(ctx context.Context, list, cursor string, wait time.Duration) answer {
+func (a *api) pageAfter(ctx context.Context, list, cursor string, wait time.Duration) answer {
 	query := url.Values{}
 	if list != "outbox" {
 		query.Set("wait", wait.String())

@@ -20,6 +20,7 @@ const (
 type feed struct {
 	*driver
 	node   *node
+	warned bool // that the cursor had lost its place
 	cursor string
 	boots  int32                 // when it got that cursor
 	told   map[record.State]bool // without their times, by a client that starts again from the oldest
@@ -48,7 +49,7 @@ func (f *feed) read(ctx context.Context, wait time.Duration) int {
 		f.mu.Lock()
 		for _, s := range f.States {
 			if s.Node == f.node.name {
-				s.At = 0
+				s.At, s.Warned = 0, false
 				f.told[s] = true
 			}
 		}
@@ -58,10 +59,11 @@ func (f *feed) read(ctx context.Context, wait time.Duration) int {
 	if !ok {
 		return -1
 	}
+	f.warned = f.warned || got.warned
 	for _, o := range got.Outcomes {
 		if s := (record.State{Node: f.node.name, ID: o.ID, To: o.To, State: o.word()}); !f.told[s] {
 			maps.DeleteFunc(f.told, func(old record.State, _ bool) bool { return old.ID == s.ID }) // what follows it is news too
-			s.At = f.now()
+			s.At, s.Warned = f.now(), f.warned
 			add(f.driver, &f.States, s)
 			if record.Final(s.State) {
 				f.node.settled.Store(s.ID, true)

@@ -38,6 +38,7 @@ type inbox struct {
 	node    *node
 	reader  int
 	cursor  string
+	warned  bool // that the cursor had lost its place
 	reads   int
 	unacked []mark
 	other   *inbox          // the second reader, if there is one
@@ -77,7 +78,7 @@ func (b *inbox) read(ctx context.Context, wait time.Duration) int {
 	if !ok {
 		return -1
 	}
-	b.reads += len(got.Messages)
+	b.reads, b.warned = b.reads+len(got.Messages), b.warned || got.warned
 	page := mark{at: b.now(), cursor: got.Cursor, reads: b.reads}
 	b.mu.Lock()
 	for _, m := range got.Messages {
@@ -85,7 +86,7 @@ func (b *inbox) read(ctx context.Context, wait time.Duration) int {
 		b.Reads = append(b.Reads, record.Read{
 			Begun: begun, At: page.at, Node: b.node.name, Reader: b.reader, From: m.From, ID: m.ID,
 			Digest: record.Digest(m.Body), Hops: m.Hops, Urgent: m.Urgent, Age: time.Duration(m.AgeS * float64(time.Second)),
-			Recovered: m.Recovered,
+			Recovered: m.Recovered, Warned: b.warned,
 		})
 		if b.reader > 0 {
 			b.seen[m.ID] = true

@@ -115,7 +115,7 @@ type course struct {
 func (j *judge) follow(f *fate) course {
 	c, last := course{"pending", never, never, never}, never
 	for _, s := range j.states[sentID{f.From, f.accepted.ID}] {
-		if l, lost := j.lost(f.From, f.taken, s.At); s.State == c.state && (s.State == "pending" || s.State == "unconfirmed" && lost && l.to <= s.At) {
+		if l, lost := j.lost(f.From, f.taken, s.At); s.State == c.state && (s.State == "pending" || s.State == "unconfirmed" && lost && l.to <= s.At && (s.Warned || j.forgetsOutcomes(f.From))) {
 			continue // unconfirmed is said from the node's own disk, to be on time
 		}
 		if record.Final(c.state) || s.State == c.state || s.State != "unconfirmed" && !record.Final(s.State) {

@@ -128,12 +128,14 @@ type Read struct {
 	Urgent         bool `json:",omitempty"`
 	Age            time.Duration
 	Recovered      bool `json:",omitempty"`
+	Warned         bool `json:",omitempty"` // this reader has had lost_place
 }
 
 // A State is what a sender said of a message: pending, delivered, or the reason of its failure.
 type State struct {
 	At                  Time
 	Node, ID, To, State string
+	Warned              bool `json:",omitempty"` // as in a Read
 }
 
 // Final reports whether a state can no longer change.
