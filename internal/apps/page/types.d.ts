@@ -61,6 +61,7 @@ export interface Status {
     unconfirmed: number;
     oldest_s: number;
     unread: number;
+    received: number;
   };
 }
 
@@ -90,6 +91,7 @@ export interface Recipient {
   reason?: Entry["reason"];
   refusal?: string;
   answer?: string;
+  wrote_since?: boolean;
   reached?: boolean;
   asking?: boolean;
 }

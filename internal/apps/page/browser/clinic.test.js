@@ -183,7 +183,7 @@ test("a cancelled message gives the true reason when a friend of the other node 
   await voltmesh("clinic", ["send", "home-8", "How are you?"]);
   await writeTo(home, "clinic");
   await see(home, ".bubble", "How are you?");
-  await see(home, ".bubble", "Never mind", "Not confirmed", "clinic has stopped it", "all its own friends");
+  await see(home, ".bubble", "Never mind", "Cancelled", "never left", "clinic has stopped it", "all its own friends");
   assert.doesNotMatch(await home.getByRole("log").innerText(), /no (word|answer)/);
   await home.context().close();
 });

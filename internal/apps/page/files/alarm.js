@@ -1,5 +1,6 @@
-// Tells of urgent mail that nobody has read, in whatever section or conversation is open.
+// Tells of urgent mail and calls for help that nobody has read, in whatever section or conversation is open.
 
+/** @import { Entry } from "../types.js" */
 import { allUnread, book } from "./book.js";
 import { make, onSubmit, part, update } from "./dom.js";
 import { previewOf, textOf } from "./words.js";
@@ -10,6 +11,29 @@ const waitingShown = 2;
 const rung = new Set();
 /** @type {AudioContext | undefined} */
 let audio;
+
+/**
+ * @typedef {object} Call what a tally says of a name that needs help, or may
+ * @property {string} from
+ * @property {string} word
+ * @property {string} [id] of its latest unread message
+ */
+
+/** @type {Map<string, string>} by a message's id, the word of its call */
+let calling = new Map();
+/** @type {Call[]} those that no conversation shows */
+let unseenCalls = [];
+
+/** @param {Call[]} calls */
+export function noteCalls(calls) {
+  calling = new Map(calls.flatMap(({ id, word }) => (id ? [[id, word]] : [])));
+  unseenCalls = calls.filter(({ id }) => !id);
+  showAlarm();
+  showTitle();
+}
+
+/** @param {Entry} message */
+export const isPressing = (message) => message.urgent || calling.has(message.id);
 
 /** A sound is due as soon as the browser allows one. */
 let owed = false;
@@ -34,9 +58,12 @@ export function showTitle() {
   document.title = `${isAlarming() ? "Urgent! " : ""}${fresh > 0 ? `(${fresh}) ` : ""}Voltmesh`;
 }
 
+const wordFor = (/** @type {Entry} */ { id }) => calling.get(id) ?? "Urgent";
+const andMore = (/** @type {unknown[]} */ all) => (all.length > 1 ? `, and ${all.length - 1} more` : "");
+
 export function showAlarm() {
   const urgent = [...allUnread(), ...(book.kept ? book.urgentWaiting : book.urgentUnkept)]
-    .filter((message) => message.urgent)
+    .filter(isPressing)
     .sort((a, b) => Date.parse(a.at ?? "") - Date.parse(b.at ?? ""));
   const fresh = urgent.filter(({ id }) => !rung.has(id));
   for (const { id } of fresh) rung.add(id);
@@ -45,13 +72,15 @@ export function showAlarm() {
     make(
       "a",
       { href: `#/messages/${message.with}` },
-      make("b", {}, `Urgent: ${message.with}${message === oldest && urgent.length > 1 ? `, and ${urgent.length - 1} more` : ""}`),
+      make("b", {}, `${wordFor(message)}: ${message.with}${message === oldest ? andMore(urgent) : ""}`),
       make("span", { dir: "auto" }, previewOf(message, 200)),
     );
   // What waits for room is in no conversation yet, so the bar is the only place that shows it.
   const shown = new Set([...(oldest ? [oldest] : []), ...book.urgentWaiting.slice(-waitingShown)]);
-  update(part("alarm"), ...[...shown].map(link));
-  if (newest) alarm(`Urgent, from ${newest.with}`, textOf(newest));
+  const toTally = (/** @type {Call} */ { word, from }) =>
+    make("a", { href: "#/alerts" }, make("b", {}, `${word}: ${from}${andMore(unseenCalls)}`));
+  update(part("alarm"), ...[...shown].map(link), ...unseenCalls.slice(0, 1).map(toTally));
+  if (newest) alarm(`${wordFor(newest)}, from ${newest.with}`, textOf(newest));
 }
 
 /**

@@ -2,11 +2,12 @@
 
 /** @import { Alert, Recipient } from "../types.js" */
 import { call, callToStop } from "./api.js";
+import { allUnread } from "./book.js";
 import { button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
 import { outbox } from "./outbox.js";
-import { askAgain, namesByAnswer, parseChoices, ringForHelp, saveTable, tallyOf } from "./tally.js";
-import { bodyOf, describe, textOf, timeOf } from "./words.js";
+import { askAgain, countsOf, isOpen, namesByAnswer, parseChoices, ringForHelp, saveTable, tallyOf } from "./tally.js";
+import { bodyOf, describe, previewOf, textOf, timeOf } from "./words.js";
 
 const list = find("alert-list", HTMLTextAreaElement);
 const text = find("alert-text", HTMLTextAreaElement);
@@ -86,6 +87,7 @@ const stillGoing = (alert) => [alert, ...repeatsOf(alert)].filter(({ unsent, pen
 const busy = new Set();
 
 export async function refreshAlerts() {
+  const unread = allUnread();
   /** @type {{ alerts: Alert[] }} */
   const { alerts } = await call("GET", "alerts");
   listed = alerts;
@@ -93,13 +95,30 @@ export async function refreshAlerts() {
     alert.id === opened || alert.ask || (alert.pending + alert.failed > 0 && sizeOf(alert) <= shortList);
   const whole = await Promise.all(withCards().map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert)));
   showAlerts(whole);
-  ringForHelp(whole);
+  ringForHelp(whole, unread);
 }
 
 /** @param {Alert[]} alerts */
 function showAlerts(alerts) {
   shown = alerts;
   update(part("sent-alerts"), ...alerts.map(alertCard).reverse());
+  const open = alerts.filter((alert) => isOpen(alert) && !alert.cancelled);
+  update(part("roll-calls"), ...open.map(rollCallRow).reverse());
+  part("roll-calls").hidden = open.length === 0;
+}
+
+/**
+ * Sums up a tally above the forms, since its card may lie far below.
+ * @param {Alert} alert
+ */
+function rollCallRow(alert) {
+  const { id } = alert;
+  const go = button("See who", id, () => {
+    opened = id;
+    showAlerts(shown);
+    document.getElementById(id)?.scrollIntoView();
+  });
+  return make("li", {}, make("span", { dir: "auto" }, previewOf(alert, 80)), go, make("span", { class: "quiet" }, ...countsOf(alert)));
 }
 
 /**
@@ -197,7 +216,7 @@ function alertCard(alert) {
   else if (failed > 0) actions.push(act("Write again to the failed", alert, () => prepareAgain(id)));
   return make(
     "li",
-    { class: "card" },
+    { class: "card", id },
     make(
       "p",
       { class: "quiet" },
@@ -224,6 +243,8 @@ function alertCard(alert) {
 }
 
 part("alert").addEventListener("input", keepForm);
+// Enter would send the alert to everyone, though it may only be meant to begin the next choice.
+ask.addEventListener("keydown", (event) => event.key === "Enter" && !event.isComposing && event.preventDefault());
 
 // Unlike File.text, a FileReader heeds the byte-order mark of UTF-16.
 file.addEventListener("change", () => {
@@ -240,8 +261,8 @@ onSubmit("alert", async () => {
   const form = { ...draft };
   if (!form.text.trim()) throw new Error("the alert has no text");
   const body = btoa(Array.from(new TextEncoder().encode(form.text), (byte) => String.fromCharCode(byte)).join(""));
-  const { key, tries } = await keyFor(form.text, Number(form.deadline));
   const question = form.ask.trim() && `&ask=${encodeURIComponent(parseChoices(form.ask).join())}`;
+  const { key, tries } = await keyFor(form.text, Number(form.deadline));
   /** @type {Alert} */
   const alert = await call("POST", `alerts?deadline=${form.deadline}s&urgent=${form.urgent}${question}`, {
     body: JSON.stringify({ list: form.list, body }),

@@ -1,24 +1,10 @@
 // This node's answers to the questions in a conversation.
 
 /** @import { Entry } from "../types.js" */
+import { isPerson } from "./api.js";
+import { choiceIn } from "./choices.js";
 import { drafts } from "./drafts.js";
 import { textOf } from "./words.js";
-
-/** Is the same for a text in any letter case, as in the asker's tally. */
-const caseless = (/** @type {string} */ text) => text.toUpperCase().toLowerCase().normalize("NFD").replaceAll("i\u0307", "i");
-
-/** Is also the same for what keyboards put in a letter's place. */
-const asTyped = (/** @type {string} */ text) => caseless(text.normalize("NFKC")).replace(/[‘’]/g, "'").replace(/[“”]/g, '"');
-
-/** @type {(question: Entry, text: string, plain?: (text: string) => string) => string | undefined} */
-const choiceIn = ({ ask = [] }, text, plain = caseless) =>
-  ask.find((choice) => choice === text.trim()) ?? ask.find((choice) => plain(choice) === plain(text.trim()));
-
-/**
- * Returns the choice that a typed text means. That is what must be sent, as a tally is stricter.
- * @type {(question: Entry, text: string) => string | undefined}
- */
-export const typedChoice = (question, text) => choiceIn(question, text) ?? choiceIn(question, text, asTyped);
 
 /**
  * Says whether two questions are of one roll call, or undefined if only the asker knows. A repeat replies to the asker's alert.
@@ -56,4 +42,45 @@ export function standingAnswer(question, thread) {
   }
   for (const { stopped, text, fields } of drafts()) if (!stopped) weigh(text, fields?.reply_to, false);
   return standing;
+}
+
+/** No roll call has a longer deadline. */
+const openMs = 7 * 86400_000;
+
+/**
+ * Returns the latest question that a tally may still be kept of. A node's people are not asked.
+ * @param {Entry[]} thread
+ */
+const openQuestion = (thread) =>
+  thread.findLast(({ kind, ask, at = "" }) => kind === "received" && ask && !isPerson() && Date.now() - Date.parse(at) < openMs);
+
+/**
+ * Returns what to send for a typed text. It replies to a question only if that is the latest message received, or a "Yes"
+ * may be meant for something later. A choice goes in its own spelling, as an older asker counts nothing else.
+ * @param {string} text
+ * @param {Entry[]} thread
+ * @returns {{ body: string, fields?: { reply_to: string } }}
+ */
+export function asReply(text, thread) {
+  const last = thread.findLast(({ kind }) => kind === "received");
+  const choice = last && choiceIn(last, text);
+  return last && (choice || last === openQuestion(thread)) ? { body: choice ?? text, fields: { reply_to: last.id } } : { body: text };
+}
+
+/**
+ * Says how the node is counted, if its latest message since a question is no answer.
+ * @param {Entry[]} thread
+ */
+export function afterword(thread) {
+  const question = openQuestion(thread);
+  if (!question) return undefined;
+  const sent = thread.slice(thread.indexOf(question)).filter(({ kind, reason }) => kind === "sent" && reason !== "expired");
+  const message = sent.at(-1);
+  if (!message || thread.some((each) => each.id === message.reply_to && choiceIn(each, textOf(message)))) return undefined;
+  const given = standingAnswer(question, thread);
+  const listed = "expect to be listed with those who may need help";
+  let meaning = "The question is still open.";
+  if (given) meaning = given === question.ask?.[0] ? `It comes after “${given}”, so ${listed}.` : `Your answer “${given}” still stands.`;
+  else if (sent.some(({ reply_to }) => reply_to === question.id)) meaning = `It is none of the choices, so ${listed}.`;
+  return { message, question, meaning };
 }

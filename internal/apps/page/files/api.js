@@ -16,14 +16,33 @@ export class Refusal extends Error {
   }
 }
 
+/** Counts this page's calls that may change the node's outgoing mail, and fires "change" when one begins. */
+export const changes = Object.assign(new EventTarget(), { begun: 0, ended: 0 });
+
+/** @typedef {{ body?: BodyInit, headers?: Record<string, string>, wait?: number }} Options wait is in seconds */
+
 /**
  * @template T
  * @param {string} method
  * @param {string} path after /v1/
- * @param {{ body?: BodyInit, headers?: Record<string, string>, wait?: number }} options wait is in seconds
+ * @param {Options} options
  * @returns {Promise<T>}
  */
-export async function call(method, path, { body, headers, wait = 0 } = {}) {
+export function call(method, path, options = {}) {
+  if (method === "GET" || /^conversations\/.*\/read$/.test(path)) return request(method, path, options);
+  changes.begun++;
+  changes.dispatchEvent(new Event("change"));
+  return request(method, path, options).finally(() => changes.ended++);
+}
+
+/**
+ * @template T
+ * @param {string} method
+ * @param {string} path
+ * @param {Options} options
+ * @returns {Promise<T>}
+ */
+async function request(method, path, { body, headers, wait = 0 }) {
   const token = localStorage.getItem("token");
   let response;
   let answer;
@@ -65,7 +84,7 @@ export const cancelSeconds = 3;
 
 /**
  * @param {string} id of a sent message
- * @returns {Promise<Pick<import("../types.js").Entry, "state" | "reason">>}
+ * @returns {Promise<Pick<import("../types.js").Entry, "state" | "reason"> & { never_left?: boolean }>}
  */
 export const cancel = (id, wait = 0) => callToStop(`sent/${encodeURIComponent(id)}/cancel?wait=${wait}s`, wait);
 

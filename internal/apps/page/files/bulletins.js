@@ -3,7 +3,7 @@
 /** @import { Bulletin, BulletinPage } from "../types.js" */
 import { alarm, showTitle } from "./alarm.js";
 import { call, Refusal, sleep, thisNode } from "./api.js";
-import { attempt, button, find, make, onSubmit, part, update } from "./dom.js";
+import { attempt, button, count, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
 import { awaitTurn, takeTurn } from "./turns.js";
 import { bodyOf, previewOf, textOf, timeOf } from "./words.js";
@@ -66,8 +66,19 @@ function show() {
   update(part("bulletins"), ...inForce.map(banner));
   update(part("own-bulletins"), ...inForce.filter(({ from }) => thisNode()?.startsWith(`${from} of `)).map(ownRow));
   part("bulletins").hidden = inForce.length === 0;
+  showCount();
   showTitle();
 }
+
+/** The banners scroll, so on a phone the last may be wholly out of sight. */
+function showCount() {
+  const { scrollHeight, clientHeight } = part("bulletins");
+  const unread = part("bulletins").querySelectorAll("article:not(.read)").length;
+  part("more-bulletins").hidden = inForce.length < 2 || scrollHeight <= clientHeight;
+  update(part("more-bulletins"), `${count(inForce.length, "bulletin")} above, ${unread} unread`);
+}
+
+addEventListener("resize", showCount);
 
 /** @param {() => Promise<void>} [meanwhile] is called every few seconds, between two waits, so that it needs no connection of its own */
 export async function followBulletins(meanwhile) {

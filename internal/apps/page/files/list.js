@@ -2,11 +2,12 @@
 
 /** @import { Entry } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
-import { showTitle } from "./alarm.js";
+import { isPressing, showTitle } from "./alarm.js";
 import { parseName } from "./api.js";
 import { allUnread, book, isFailure, markAllRead } from "./book.js";
 import { count, find, make, onSubmit, part, update } from "./dom.js";
 import { drafts, madeAt } from "./drafts.js";
+import { outbox } from "./outbox.js";
 import { describe, describeDraft, inOneLine, previewOf, textOf, timeOf } from "./words.js";
 
 const search = find("search", HTMLInputElement);
@@ -20,7 +21,7 @@ let current = "";
 function summarize(name, unsent, query) {
   const thread = book.threads.get(name) ?? [];
   const unread = thread.filter((message) => message.unread);
-  const urgent = unread.find((message) => message.urgent);
+  const urgent = unread.find(isPressing);
   const [last, draft] = [thread.at(-1), unsent.at(-1)];
   const lastAt = last?.at ? Date.parse(last.at) + 1000 * (last.delay_s ?? 0) : 0;
   const draftLeads = draft && (!last || (unread.length === 0 && (!draft.stopped || madeAt(draft) > lastAt + 1000)));
@@ -42,7 +43,7 @@ function summarize(name, unsent, query) {
 
 /** @param {ReturnType<typeof summarize>} summary */
 function peerRow({ name, shown, draft, found, urgent, unread, failed }) {
-  const [tone, state] = draft ? describeDraft(draft) : shown?.kind === "sent" ? describe(shown) : [];
+  const [tone, state] = draft ? describeDraft(draft) : shown?.kind === "sent" ? describe(shown, outbox.get(shown.id)) : [];
   const marks = [];
   if (failed > 0) marks.push(make("b", { class: "quiet bad" }, `${failed} failed`));
   if (unread > 0) marks.push(make("span", { class: "badge" }, `${urgent ? "Urgent · " : ""}${unread} new`));

@@ -13,7 +13,7 @@ import { openFriends, refreshRoute, showLinks } from "./friends.js";
 import { refreshInvitations } from "./invitations.js";
 import { showMessages } from "./messages.js";
 import { showNode } from "./node.js";
-import { refreshOutbox } from "./outbox.js";
+import { refreshOutbox, showOutbox } from "./outbox.js";
 import { refreshPerson } from "./person.js";
 import { learnRights } from "./rights.js";
 import { claim, inSetup, openPassing, openSetup } from "./setup.js";
@@ -24,8 +24,8 @@ const refreshSeconds = 2;
 let started = false;
 /** A link is being tried, or has failed. Whoever brought it is not shown the mail of the stored token. */
 let barred = false;
-/** The unread replies at the last look at the alerts. Another may be a call for help. */
-let replies = "";
+/** What had come at the last look at the alerts. Any further message may be a call for help. */
+let heeded = { received: 0, unread: new Set() };
 /** The node has not answered since a refresh got no answer. */
 let silent = false;
 let startedFor = whose();
@@ -76,12 +76,27 @@ async function refreshSection(status) {
   if (place().tab === "friends") await refreshRoute().catch((error) => update(part("route-note"), explain(error)));
   if (closed) return;
   await refreshOutbox(status.mail, true);
-  const unread = allUnread()
-    .flatMap(({ id, reply_to }) => (reply_to ? [id] : []))
-    .join();
   if (place().tab === "alerts") await refreshAlerts();
-  else if (unread && unread !== replies) await refreshAlerts().catch(() => {}); // a token need not have the right
-  replies = unread;
+  else await heedAnswers(book.kept && !book.full ? heeded.received : status.mail.received);
+}
+
+/** @param {number} received how many messages the node has had, where the conversations may lack some */
+async function heedAnswers(received) {
+  const unread = allUnread().map(({ id }) => id);
+  if (received === heeded.received && unread.every((id) => heeded.unread.has(id))) return;
+  try {
+    await refreshAlerts();
+  } catch (error) {
+    if (!(error instanceof Refusal && error.status === 403)) return; // a token need not have the right
+  }
+  heeded = { received, unread: new Set(unread) };
+}
+
+/** A hidden tab refreshes nothing, so there the conversations must tell of answers. */
+function bookChanged() {
+  show();
+  showOutbox();
+  if (document.hidden && book.kept && !isPerson()) heedAnswers(heeded.received);
 }
 
 async function followStatus() {
@@ -100,7 +115,7 @@ async function refreshOwner() {
 }
 
 async function refresh() {
-  if (document.hidden && book.kept) return; // without conversations, only this finds urgent mail
+  if (document.hidden && book.kept && !book.full) return; // else only this finds what is urgent
   try {
     await (isPerson() ? refreshPerson().then(show) : refreshOwner());
     warn("refresh", "");
@@ -146,7 +161,7 @@ async function navigate() {
       learnRights();
       followStatus();
     }
-    followBook(show);
+    followBook(bookChanged);
     followBulletins(isPerson() ? refresh : undefined); // hundreds of phones may share the node
     offerDrafts();
   }

@@ -3,9 +3,9 @@
 /** @import { Entry } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
 /** @import { State } from "./words.js" */
-import { showAlarm } from "./alarm.js";
-import { standingAnswer, typedChoice } from "./answers.js";
-import { call, cancel, cancelSeconds, isPerson, parseName } from "./api.js";
+import { isPressing, showAlarm } from "./alarm.js";
+import { afterword, asReply, standingAnswer } from "./answers.js";
+import { call, cancel, cancelSeconds, changes, isPerson, parseName } from "./api.js";
 import { book, markRead, wasSentAgain } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, hadCouriers, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
@@ -15,7 +15,7 @@ import { breakable, startOf } from "./long.js";
 import { outbox, outboxIsWhole } from "./outbox.js";
 import { attachment, isFile, isPhoto, shrink } from "./photos.js";
 import { readSoFar, watchReading, whollyInView } from "./reading.js";
-import { bodyOf, describe, describeDraft, span, textOf, timeOf } from "./words.js";
+import { bodyOf, describe, describeDraft, previewOf, span, textOf, timeOf } from "./words.js";
 
 const shownAtOnce = 100;
 /** Mail that took this long says so, as it does in "voltmesh inbox". */
@@ -37,7 +37,7 @@ let resting = false;
 /** The reader is done with the conversation, so nothing more of it counts as read. */
 let removing = false;
 
-/** The reader has come by the alarm, so the conversation opens at its urgent message. */
+/** The reader has come by the alarm or an urgent row, so the conversation opens at its urgent message. */
 let alarmed = false;
 /** Or by a search, so it opens at the message with this id. */
 let found = "";
@@ -51,7 +51,7 @@ const isFolded = (/** @type {Entry} */ message) => !unfolded.has(message) && sta
 
 const thread = () => book.threads.get(peer) ?? [];
 const isNew = (/** @type {Entry} */ message) => message.unread && !seen.has(message);
-const isSought = (/** @type {Entry} */ message) => (found ? message.id === found : isNew(message) && (message.urgent || !alarmed));
+const isSought = (/** @type {Entry} */ message) => (found ? message.id === found : isNew(message) && (isPressing(message) || !alarmed));
 
 /**
  * @param {boolean} mine
@@ -119,21 +119,24 @@ async function readdress(message) {
 /** @param {string} id */
 function tryToCancel(id) {
   failedCancels.delete(id);
-  return cancel(id).catch((error) => void failedCancels.set(id, explain(error)));
+  return cancel(id).then(
+    ({ never_left }) => void Object.assign(outbox.get(id) ?? {}, { never_left }), // the outbox is fetched only now and then
+    (error) => void failedCancels.set(id, explain(error)),
+  );
 }
 
 /** @param {Entry} message */
 const contentOf = (message) =>
   isPhoto(message) ? attachment(message) : isFolded(message) ? `${startOf(textOf(message))}…` : bodyOf(message);
 
-/** @param {Entry} message */
-function sentBubble(message) {
+/** @type {(message: Entry, whole: boolean) => HTMLElement} whole is as for courierNotes */
+function sentBubble(message, whole) {
   const { id, state, cancelled } = message;
   const waitingFor = outbox.get(id)?.waiting_for;
   const item = bubble(true, contentOf(message), timeOf(message.at), describe(message, outbox.get(id)));
   const waits = !state && !cancelled;
   const actions = waits ? [act("Cancel", id, () => tryToCancel(id))] : [];
-  if (!state || message.reason === "unconfirmed") item.append(...courierNotes(outbox.get(id), "p", outbox, outboxIsWhole));
+  if (!state || message.reason === "unconfirmed") item.append(...courierNotes(outbox.get(id), "p", outbox, whole));
   const failure = cancelled ? undefined : failedCancels.get(id);
   if (failure) item.append(make("p", { class: "quiet bad" }, make("b", {}, "The cancel failed."), waits ? ` ${failure} Try again.` : ""));
   if (message.person) item.append(make("p", { class: "quiet" }, `It was sent by ${message.person}, whom this node has lost.`));
@@ -154,7 +157,8 @@ function receivedBubble(message) {
   if (message.body && !textOf(message) && !isPhoto(message)) item.append(make("p", {}, attachment(message)));
   if (message.person && !isPerson())
     item.append(make("p", { class: "quiet" }, `It is for ${message.person}, whom this node did not have.`));
-  if (message.ask) item.append(choices(message), make("p", { class: "quiet" }, "The latest choice counts, for everyone at this node."));
+  if (message.ask)
+    item.append(markedChoices(message), make("p", { class: "quiet" }, "The latest choice counts, for everyone at this node."));
   if (message.recovered) {
     item.append(
       make("p", { class: "quiet" }, make("b", { class: "wait" }, "Recovered"), " after a lost disk. Newer messages may have come first."),
@@ -168,27 +172,38 @@ function receivedBubble(message) {
 }
 
 /**
- * One tap answers a question. Another changes the answer.
+ * One tap answers a question. Another changes the answer, however soon, so these buttons never rest.
  * @param {Entry} question
  */
-function choices(question) {
-  const { id, ask = [] } = question;
-  const given = standingAnswer(question, thread());
-  const buttons = ask.map((choice) => {
+const choices = ({ id, ask = [] }) =>
+  ask.map((choice) => {
     // Even the answer that shows is sent, since a command or a program may have given another.
     const made = act(choice, id, () => send(peer, choice, Number(usualDeadline), false, "", { reply_to: id }));
-    made.ariaPressed = String(choice === given);
+    made.removeAttribute("disabled");
+    made.classList.add("choice");
     return made;
   });
+
+/** @param {Entry} question */
+function markedChoices(question) {
+  const [given, buttons] = [standingAnswer(question, thread()), choices(question)];
+  for (const made of buttons) made.ariaPressed = String(made.textContent === given);
   return make("div", { class: "actions choices" }, ...buttons);
 }
+
+/** @param {{ question: Entry, meaning: string }} afterword */
+const howCounted = ({ question, meaning }) => [
+  make("p", { class: "quiet" }, make("b", { class: "wait" }, "This does not count as an answer."), ` ${meaning}`),
+  make("p", { class: "quiet" }, "Tap to answer “", make("bdi", {}, previewOf(question, 80)), "”"),
+  make("div", { class: "actions" }, ...choices(question)),
+];
 
 /** Nobody has to scroll through all of such a text to be done with it. */
 const isLong = (/** @type {string} */ body) => body.length > 1000 || body.split("\n").length > 30;
 
-/** @param {Entry} message */
-function messageBubble(message) {
-  const item = message.kind === "sent" ? sentBubble(message) : receivedBubble(message);
+/** @type {typeof sentBubble} */
+function messageBubble(message, whole) {
+  const item = message.kind === "sent" ? sentBubble(message, whole) : receivedBubble(message);
   item.dataset.id = message.id;
   if (isFolded(message)) item.querySelector(".body")?.after(act("Show all of it", message.id, () => unfolded.add(message)));
   item.classList.toggle("urgent", message.urgent ?? false);
@@ -217,7 +232,10 @@ function draftBubble(draft) {
 function bubblesOf(messages) {
   const placeOf = (/** @type {Draft} */ { stopped, behind }) =>
     !stopped ? messages.length : behind === "" ? 0 : messages.findLastIndex(({ id }) => id === behind) + 1 || messages.length;
-  const bubbles = messages.map(messageBubble);
+  const whole = outboxIsWhole();
+  const bubbles = messages.map((each) => messageBubble(each, whole));
+  const after = afterword(thread());
+  if (after) bubbles[messages.indexOf(after.message)]?.append(...howCounted(after));
   const unsent = drafts().filter(({ to }) => to === peer);
   for (const draft of unsent.sort((a, b) => placeOf(a) - placeOf(b)).reverse()) bubbles.splice(placeOf(draft), 0, draftBubble(draft));
   return bubbles;
@@ -333,6 +351,7 @@ draftEvents.addEventListener("change", () => {
   if (unplaced && book.loaded) save({ ...unplaced, behind: book.threads.get(unplaced.to)?.at(-1)?.id ?? "" });
   else showMessages(peer);
 });
+changes.addEventListener("change", () => showMessages(peer));
 part("compose").addEventListener("input", keepTyped);
 addEventListener("storage", ({ key, oldValue, newValue }) => {
   const sentElsewhere = key === `typed ${peer}` && newValue === null && JSON.parse(oldValue ?? "{}").text === text.value;
@@ -341,8 +360,8 @@ addEventListener("storage", ({ key, oldValue, newValue }) => {
 part("newer").addEventListener("click", reopen);
 part("peers").addEventListener("click", ({ target }) => {
   const link = target instanceof Element ? target.closest("a") : null;
-  found = link?.dataset.found ?? "";
-  if (found && link?.hash === location.hash) reopen();
+  [found, alarmed] = [link?.dataset.found ?? "", link?.matches(".urgent") ?? false];
+  if ((found || alarmed) && link?.hash === location.hash) reopen();
 });
 part("alarm").addEventListener("click", (event) => {
   alarmed = true;
@@ -353,16 +372,12 @@ onSubmit("begin", () => call("PUT", "conversations"));
 
 onSubmit("compose", () => {
   if (!text.value.trim()) throw new Error("the message has no text");
-  const received = thread().filter(({ kind }) => kind === "received");
-  const question = received.findLast((each) => typedChoice(each, text.value));
-  const answered = question === received.at(-1) ? question : undefined; // or a "Yes" may be meant for something later
-  const body = (answered && typedChoice(answered, text.value)) ?? text.value;
-  send(peer, body, Number(deadline.value), urgentBox.checked, "", answered && { reply_to: answered.id });
+  const { body, fields } = asReply(text.value, thread());
+  send(peer, body, Number(deadline.value), urgentBox.checked, "", fields);
   [text.value, urgentBox.checked] = ["", false];
   keepTyped();
   text.focus();
   showEnd();
-  return question && !answered ? "This does not count as an answer to the earlier question. To answer that, tap a choice under it." : "";
 });
 
 const photo = find("photo", HTMLInputElement);
@@ -374,6 +389,7 @@ photo.addEventListener("change", () =>
     photo.value = "";
     if (!file) return;
     send(to, await shrink(file), Number(deadline.value), urgent, "", { type: "image/jpeg" });
+    if (to === peer && !text.value.trim()) urgentBox.checked = false; // else it is for the text too
     if (to === peer) showEnd();
     const plain = wish && !urgent ? "A photo is too large to be urgent, so it goes as ordinary mail. " : "";
     return plain + (text.value.trim() && "Your text does not go with the photo: press Send for that.");

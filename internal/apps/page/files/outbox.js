@@ -1,10 +1,11 @@
 // What the node has sent that is not settled, and why.
 
-/** @import { Alert, Waiting } from "../types.js" */
-import { call, cancel, cancelSeconds } from "./api.js";
+/** @import { Alert, Entry, Waiting } from "../types.js" */
+import { call, cancel, cancelSeconds, changes } from "./api.js";
 import { book, sentMessage } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers, noteWishes } from "./couriers.js";
 import { attempt, button, count, make, part, update } from "./dom.js";
+import { draftEvents, drafts } from "./drafts.js";
 import { describe, obstacle, span } from "./words.js";
 
 const mostPages = 4;
@@ -14,8 +15,23 @@ const mostRows = 50;
 /** @type {Map<string, Waiting>} by id, oldest first */
 export let outbox = new Map();
 
-/** Whether that is known to be all of the node's. It can lack people's mail, an alert's unsent names, and further pages. */
-export let outboxIsWhole = false;
+/** How many changes had ended when that was fetched, if it was then all of the node's. */
+let wholeAfter = -1;
+
+/**
+ * Reports whether the outbox is known to be all of the node's, as it is now. It can lack people's mail, an alert's unsent
+ * names, further pages, and whatever any device has sent or cancelled since.
+ */
+export const outboxIsWhole = () =>
+  wholeAfter === changes.begun &&
+  drafts().every(({ stopped }) => stopped) &&
+  [...book.threads.values()].every((thread) => thread.every(isAsListed));
+
+/** @param {Entry} message */
+function isAsListed({ kind, id, state, reason, cancelled }) {
+  if (kind !== "sent" || (state && reason !== "unconfirmed")) return true;
+  return outbox.get(id)?.state === (state || cancelled ? "failed" : "pending");
+}
 
 /** A token need not have the right to know. */
 const alertsAreSent = () =>
@@ -29,6 +45,7 @@ const alertsAreSent = () =>
  * @param {boolean} ofNode whether those are of all the node's mail
  */
 export async function refreshOutbox(counts, ofNode) {
+  const { ended } = changes;
   const unsettled = counts.pending + counts.unconfirmed;
   /** @type {Waiting[]} */
   const all = [];
@@ -40,7 +57,7 @@ export async function refreshOutbox(counts, ofNode) {
   }
   const pending = all.filter(({ state }) => state === "pending");
   const allListed = ofNode && all.length < mostPages * pageSize && pending.length >= counts.pending && all.length >= unsettled;
-  outboxIsWhole = allListed && pending.some(({ couriers }) => couriers) && (await alertsAreSent());
+  wholeAfter = allListed && pending.some(({ couriers }) => couriers) && (await alertsAreSent()) ? ended : -1;
   outbox = new Map(all.map((message) => [message.id, message]));
   noteWishes(all);
   const others = book.loaded ? pending.filter(({ id }) => !sentMessage(id)).length : 0;
@@ -48,14 +65,24 @@ export async function refreshOutbox(counts, ofNode) {
     link.toggleAttribute("hidden", others === 0);
     update(link, `Still waiting to go, and in no conversation: ${count(others, "message")}`);
   }
-  const listed = all.filter(({ state, couriers }) => state === "pending" || couriers?.length);
-  part("waiting").hidden = listed.length === 0 && !part("waiting").querySelector("output")?.value;
-  const more = listed.length > mostRows ? [make("li", {}, make("span", {}, `These are the oldest ${mostRows}.`))] : [];
-  update(part("outbox"), ...listed.slice(0, mostRows).map(waitingRow), ...more);
+  showOutbox();
 }
 
-/** @param {Waiting} message */
-function waitingRow(message) {
+export function showOutbox() {
+  const listed = [...outbox.values()].filter(({ state, couriers }) => state === "pending" || couriers?.length);
+  part("waiting").hidden = listed.length === 0 && !part("waiting").querySelector("output")?.value;
+  const more = listed.length > mostRows ? [make("li", {}, make("span", {}, `These are the oldest ${mostRows}.`))] : [];
+  const whole = outboxIsWhole();
+  update(part("outbox"), ...listed.slice(0, mostRows).map((each) => waitingRow(each, whole)), ...more);
+}
+
+for (const events of [changes, draftEvents]) events.addEventListener("change", showOutbox);
+
+/**
+ * @param {Waiting} message
+ * @param {boolean} whole as for courierNotes
+ */
+function waitingRow(message, whole) {
   const { id, to, age_s, waiting_for } = message;
   const stop = async () => {
     if (!confirm(`Cancel this message to ${to}?`)) return;
@@ -69,7 +96,7 @@ function waitingRow(message) {
     make("b", {}, `To ${to}`),
     message.state === "pending" ? button("Cancel", id, () => attempt("waiting", stop)) : make("span", {}, "Not confirmed"),
     make("span", { class: "quiet" }, `It has waited for ${span(age_s)}. ${obstacle(to, waiting_for)}`),
-    ...courierNotes(message, "span", outbox, outboxIsWhole),
+    ...courierNotes(message, "span", outbox, whole),
     ...(mayAskCouriers(message) ? [button(courierLabel, id, () => attempt("waiting", () => askCouriers(id, outbox)))] : []),
   );
 }

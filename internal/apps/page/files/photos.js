@@ -48,6 +48,35 @@ const forgotten = new FinalizationRegistry(URL.revokeObjectURL.bind(URL));
 /** @type {WeakSet<Entry>} */
 const broken = new WeakSet();
 
+const viewer = find("viewer", HTMLDialogElement);
+
+/**
+ * The viewer is not modal, so that bulletins and the red bar stay in sight. It has a step in the history, so that Back closes it.
+ * @param {Element} picture
+ */
+function enlarge(picture) {
+  update(part("enlarged"), picture.cloneNode());
+  if (history.state !== "viewer") history.pushState("viewer", "");
+  viewer.show();
+  part("messages").inert = true;
+}
+
+function closeViewer() {
+  part("messages").inert = false;
+  viewer.close();
+}
+
+/** @param {Event} event */
+function goBack(event) {
+  event.preventDefault();
+  if (history.state === "viewer") history.back();
+  closeViewer();
+}
+
+viewer.addEventListener("submit", goBack);
+addEventListener("keydown", (event) => event.key === "Escape" && viewer.open && goBack(event));
+addEventListener("popstate", closeViewer); // a link of the page fires it too
+
 /**
  * @param {Entry} message
  * @param {string} src
@@ -56,11 +85,10 @@ function thumbnail(message, src) {
   const excuse = make("i", {}, "A photo that cannot be shown");
   if (broken.has(message)) return excuse;
   const picture = make("img", { src, alt: "Photo" });
-  const enlarge = () => {
-    update(part("enlarged"), picture.cloneNode());
-    find("viewer", HTMLDialogElement).showModal();
-  };
-  const made = Object.assign(button("", message.id, enlarge, "thumbnail"), { ariaLabel: "Enlarge" });
+  const made = Object.assign(
+    button("", message.id, () => enlarge(picture), "thumbnail"),
+    { ariaLabel: "Enlarge" },
+  );
   picture.addEventListener("error", () => {
     broken.add(message);
     made.replaceWith(excuse);

@@ -19,6 +19,7 @@ const progress = new Map();
 
 /**
  * Returns the tiles of a message's bubble that can be seen. A pinch or a keyboard leaves only a part of the page on the screen.
+ * None counts while something else, such as an enlarged photo, lies over them.
  * @param {Element} bubble
  * @param {Element} scroller
  */
@@ -29,8 +30,16 @@ function tilesInView(bubble, scroller) {
   const [rows, columns] = [Math.ceil(body.height / tile), Math.ceil(body.width / tile)];
   const down = between(Math.max(view.top, offsetTop) - body.top, Math.min(view.bottom, offsetTop + height) - body.top, body.height);
   const across = between(Math.max(view.left, offsetLeft) - body.left, Math.min(view.right, offsetLeft + width) - body.left, body.width);
-  return { rows, columns, shown: down.flatMap((row) => across.map((column) => row * columns + column)) };
+  const onTop = (/** @type {number} */ row, /** @type {number} */ column) =>
+    bubble.contains(document.elementFromPoint(body.left + middleOf(column, body.width), body.top + middleOf(row, body.height)));
+  const covered = !endsOf(down).every((row) => endsOf(across).every((column) => onTop(row, column)));
+  return { rows, columns, shown: covered ? [] : down.flatMap((row) => across.map((column) => row * columns + column)) };
 }
+
+/** @type {(index: number, length: number) => number} of a tile along one side, where the last may be short */
+const middleOf = (index, length) => (index * tile + Math.min(length, (index + 1) * tile)) / 2;
+
+const endsOf = (/** @type {number[]} */ tiles) => [...tiles.slice(0, 1), ...tiles.slice(-1)];
 
 /**
  * Returns the tiles along one side that lie between two points, give or take a pixel.

@@ -1,26 +1,56 @@
 // The answers to an alert that asks a question. The node lists those who need help first.
 
-/** @import { Alert, Recipient } from "../types.js" */
-import { alarm } from "./alarm.js";
+/** @import { Alert, Entry, Recipient } from "../types.js" */
+import { alarm, noteCalls } from "./alarm.js";
 import { call } from "./api.js";
+import { book } from "./book.js";
+import { caseless } from "./choices.js";
 import { count, make } from "./dom.js";
 
 const namesAtOnce = 20;
+
+const doubtWord = "May need help";
+
+/**
+ * Reports whether a name has written something that its answer would hide.
+ * @type {(ask: string[], recipient: Recipient) => boolean}
+ */
+const inDoubt = (ask, { answer, wrote_since = false }) => wrote_since && (!answer || answer === ask[0]);
+
+/** @type {(recipient: Recipient) => string} */
+const nameOf = ({ to, answer, wrote_since }) =>
+  !wrote_since ? to : answer ? `${to} has written since “${answer}”` : `${to} wrote without choosing`;
 
 /**
  * @param {Alert} alert
  * @returns {{ word: string, tone: string, names: string[] }[]}
  */
 function groupsOf({ ask = [], recipients = [] }) {
-  const names = (/** @type {(each: Recipient) => boolean} */ test) => recipients.filter(test).map(({ to }) => to);
+  const doubtful = recipients.filter((each) => inDoubt(ask, each)).map(nameOf);
+  const rest = recipients.filter((each) => !inDoubt(ask, each));
+  const names = (/** @type {(each: Recipient) => boolean} */ test) => rest.filter(test).map(nameOf);
   const answered = ask.map((word, i) => ({ word, tone: i === 0 ? "good" : "bad", names: names(({ answer }) => answer === word) }));
   return [
     ...answered.slice(1),
+    ...(doubtful.length > 0 ? [{ word: doubtWord, tone: "bad", names: doubtful }] : []),
     ...answered.slice(0, 1),
     { word: "Not answered", tone: "wait", names: names(({ answer, reached }) => !answer && Boolean(reached)) },
     { word: "Not reached", tone: "wait", names: names(({ answer, reached }) => !answer && !reached) },
   ];
 }
+
+/**
+ * Reports whether an alert is a roll call that still matters. Help is needed for longer than the question is sent.
+ * @param {Alert} alert
+ */
+export const isOpen = ({ ask, until }) => ask !== undefined && Date.now() < Date.parse(until) + 86400_000;
+
+/** @param {Alert} alert */
+export const countsOf = (alert) =>
+  groupsOf(alert).flatMap(({ word, tone, names }, i) => [
+    i > 0 ? " · " : "",
+    make("b", { class: names.length > 0 ? tone : "" }, make("bdi", {}, word), ` ${names.length.toLocaleString()}`),
+  ]);
 
 /**
  * Counts each group, and names the first who need help.
@@ -50,15 +80,34 @@ export const namesByAnswer = (alert) =>
 
 /** @type {Set<string>} the calls for help that have rung, and still stand */
 let rung = new Set();
+/** @type {Set<string>} those that the tally has shown */
+let shown = new Set();
 
-/** @param {Alert[]} alerts */
-export function ringForHelp(alerts) {
-  const calls = alerts.flatMap(({ id, ask = [], recipients = [] }) =>
-    recipients.flatMap(({ to, answer }) => (answer && answer !== ask[0] ? [{ key: `${id} ${to} ${answer}`, to, answer }] : [])),
-  );
-  const fresh = calls.find(({ key }) => !rung.has(key));
+/**
+ * Treats what those who need help have written as urgent. Once a roll call is over, only a new answer is.
+ * @param {Alert[]} alerts
+ * @param {Entry[]} unread from before those were fetched, so that they count all of it
+ */
+export function ringForHelp(alerts, unread) {
+  const latest = new Map(unread.map((message) => [message.with.replace(/.*@/, ""), message]));
+  const calls = alerts.flatMap((alert) => {
+    const { id, ask = [], recipients = [] } = alert;
+    return recipients.flatMap((each) => {
+      const word = inDoubt(ask, each) ? doubtWord : each.answer !== ask[0] && each.answer;
+      const message = latest.get(each.to);
+      const heeded = word && (isOpen(alert) || (message && !each.wrote_since));
+      return heeded ? [{ key: `${id} ${each.to} ${word} ${each.wrote_since}`, from: each.to, word, id: message?.id }] : [];
+    });
+  });
+  const fresh = calls.find(({ key, id }) => !id && !rung.has(key));
   rung = new Set(calls.map(({ key }) => key));
-  if (fresh) alarm(`Answer from ${fresh.to}`, fresh.answer);
+  const inSight = !document.hidden && location.hash === "#/alerts";
+  shown = new Set([...rung].filter((key) => inSight || shown.has(key)));
+  const outsideBook = !book.kept || book.full;
+  // Where a name has several calls, one that it chose itself comes last, and so gives the word.
+  calls.sort((a, b) => Number(b.word === doubtWord) - Number(a.word === doubtWord));
+  noteCalls(calls.filter(({ key, id }) => id || (outsideBook && !shown.has(key))));
+  if (fresh && (inSight || outsideBook)) alarm(`Answer from ${fresh.from}`, fresh.word);
 }
 
 /**
@@ -67,10 +116,13 @@ export function ringForHelp(alerts) {
  */
 export function parseChoices(text) {
   const comma = /[,，、،]/;
-  return text
+  const choices = text
     .split(comma.test(text) ? comma : /[/／;；؛|]/)
     .map((choice) => choice.trim())
     .filter(Boolean);
+  const twin = choices.find((choice, i) => choices.slice(0, i).some((earlier) => caseless(earlier) === caseless(choice)));
+  if (twin) throw new Error(`the choice “${twin}” is given twice`);
+  return choices;
 }
 
 /** @param {string} id */
@@ -87,7 +139,7 @@ export async function saveTable(id) {
 export async function askAgain(id) {
   /** @type {Alert} */
   const { ask = [], recipients = [], body, type = "", urgent, at, until, roll_call: first = id } = await call("GET", `alerts/${id}`);
-  const rest = recipients.filter(({ answer, asking }) => !answer && !asking).map(({ to }) => to);
+  const rest = recipients.filter((each) => (!each.answer || inDoubt(ask, each)) && !each.asking).map(({ to }) => to);
   if (rest.length === 0) throw new Error("no name is left: each has answered, or the question is still on its way there");
   if (!confirm(`Ask ${count(rest.length, "name")} again?`)) return;
   const deadline = `${Math.round((Date.parse(until) - Date.parse(at)) / 1000)}s`;

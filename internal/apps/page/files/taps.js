@@ -30,12 +30,21 @@ function isStray(tap) {
   return hit(tap, hasty) ? repeats || aimOf(tap) !== aim : repeats && last?.onLink && !hit(tap, "a");
 }
 
+/**
+ * A stray tap on a choice may be a call for help, so it is dropped unasked only if it repeats that very choice.
+ * @param {MouseEvent} tap
+ */
+function isMeant(tap) {
+  const choice = hit(tap, "button.choice");
+  return choice && (!last || aimOf(tap) !== aimOf(last.tap)) && confirm(`Answer “${choice.textContent}”?`);
+}
+
 addEventListener("pointerdown", (touch) => (aim = aimOf(touch)), { capture: true });
 addEventListener(
   "click",
   (tap) => {
     if (tap.detail === 0) return; // the keyboard
-    if (isStray(tap)) {
+    if (isStray(tap) && !isMeant(tap)) {
       tap.preventDefault();
       tap.stopPropagation();
     } else last = { tap, onLink: hit(tap, "a") !== null };

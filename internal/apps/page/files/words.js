@@ -101,14 +101,11 @@ export function describe({ state, reason, no_such_person, cancelled, with: to },
   }
   if (reason === "expired") {
     const never = `It never reached ${to}, and never will.`;
-    return cancelled ? ["bad", "Cancelled", never] : ["bad", "Not delivered", `Time ran out. ${never}`];
+    return cancelled ? ["", "Cancelled", never] : ["bad", "Not delivered", `Time ran out. ${never}`];
   }
   if (reason === "unconfirmed" && never_left) {
-    return [
-      "bad",
-      "Not confirmed",
-      `${cancelled ? "It is no longer sent." : "Time ran out."} It never left this node. ${obstacle(to, waitingFor)}`,
-    ];
+    const why = `It never left this node. ${obstacle(to, waitingFor)}`;
+    return cancelled ? ["", "Cancelled", why] : ["bad", "Not confirmed", `Time ran out. ${why}`];
   }
   if (reason === "unconfirmed") {
     const why = `${cancelled ? "It is no longer sent." : "Time ran out."} ${obstacle(to, waitingFor)}`;
