@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/gen"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/lab/thin"
 )
 
 func fleetCommands() []*cobra.Command {
@@ -31,6 +33,25 @@ func addFleetFlags(cmd *cobra.Command, o *fleet.Options, dirUsage string) {
 	flags.DurationVar(&o.SettleTimeout, "settle-timeout", 90*time.Second, "how long to wait for the network to settle")
 	addUnaskedFlag(cmd, &o.Unasked)
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) { o.Progress = cmd.ErrOrStderr() }
+}
+
+// addProcessFlags returns what starts the networks of the radio commands on real processes, until it is stopped.
+func addProcessFlags(cmd *cobra.Command) func(unasked bool) (start starter, stop func()) {
+	options := fleet.Options{Progress: io.Discard}
+	cmd.Flags().StringVar(&options.Binary, "voltmesh", "", "with --real, the node's `program` (default: the one beside the lab, or a new build)")
+	cmd.Flags().StringVar(&options.Dir, "dir", "", "with --real, "+workDirUsage)
+	cmd.Flags().BoolVar(&options.Keep, "keep", false, "with --real, leave the nodes' folders and logs behind")
+	return func(unasked bool) (starter, func()) {
+		ctx, stop := untilSignal(cmd)
+		if options.Unasked = unasked; options.Keep {
+			options.Progress = cmd.ErrOrStderr()
+		}
+		return func(s *scenario.Scenario, seed uint64, log *thin.Log) (thin.Network, error) {
+			o := options
+			o.Seed = seed
+			return fleet.StartThin(ctx, s, o, log)
+		}, stop
+	}
 }
 
 const workDirUsage = "make the nodes' folders under this `folder` (default: a temporary one on a real disk)"

@@ -6,6 +6,9 @@ import (
 	"errors"
 
 	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/lab/thin"
 )
 
 func fleetCommands() (commands []*cobra.Command) {
@@ -20,4 +23,12 @@ func fleetCommands() (commands []*cobra.Command) {
 		})
 	}
 	return commands
+}
+
+func addProcessFlags(*cobra.Command) func(unasked bool) (start starter, stop func()) {
+	return func(bool) (starter, func()) {
+		return func(*scenario.Scenario, uint64, *thin.Log) (thin.Network, error) {
+			return nil, errors.New("--real needs Linux")
+		}, func() {}
+	}
 }

@@ -12,11 +12,21 @@ import (
 func genCommand() *cobra.Command {
 	var options gen.Options
 	var out, links string
+	var radios radiosFlags
 	cmd := &cobra.Command{
 		Use:   "gen --out DIR [--nodes N | --links FILE]",
 		Short: "Write a scenario: a coast of towns or your own graph, with traffic and weather",
 		Args:  takes(cobra.NoArgs),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			var err error
+			if options.Radios, err = radios.radios(); err != nil {
+				return err
+			}
+			if options.Radios.Shape != "" {
+				unlessGiven(cmd, "weather", &options.Weather, behindRadios.Weather)
+				unlessGiven(cmd, "load", &options.Load, behindRadios.Load)
+				unlessGiven(cmd, "seconds", &options.Seconds, behindRadios.Seconds)
+			}
 			s, err := generate(links, options)
 			if err == nil {
 				err = s.Write(out)
@@ -33,10 +43,19 @@ func genCommand() *cobra.Command {
 	flags.BoolVar(&options.NoUplinks, "no-uplinks", false, "make the coast a bare chain of towns")
 	addCoastFlags(cmd, &options, gen.Options{Nodes: 1000, Weather: "storm", Load: 1, Seconds: 120})
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same scenario")
+	radios.add(cmd, "")
 	require(cmd, "out")
+	cmd.MarkFlagsMutuallyExclusive("links", "radios")
 	cmd.MarkFlagsMutuallyExclusive("links", "nodes")
 	cmd.MarkFlagsMutuallyExclusive("links", "no-uplinks")
 	return cmd
+}
+
+// unlessGiven replaces a flag's default.
+func unlessGiven[T any](cmd *cobra.Command, flag string, value *T, instead T) {
+	if !cmd.Flags().Changed(flag) {
+		*value = instead
+	}
 }
 
 func addCoastFlags(cmd *cobra.Command, options *gen.Options, defaults gen.Options) {

@@ -82,11 +82,17 @@ func (j *judge) measureLinks() {
 // them perfectly. A message that arrived costs its body one way, and half of the overhead of a hop each way.
 func (j *judge) cutBound(regions int, regionOf func(node int) int, overhead float64) (bound float64) {
 	capacity, in, out := make([]float64, regions), make([]float64, regions), make([]float64, regions)
+	shared, counted := make([]float64, regions), map[[2]int]bool{} // of half-duplex media, each once for a region
 	for i, l := range j.s.Links {
 		a, b, outage := regionOf(l.A), regionOf(l.B), j.timeline.Links[i].Next(0)
 		if everUp := outage.From > 0 || outage.To < j.h.End; a != b && everUp {
-			capacity[a] += bytesPerSecond(l)
-			capacity[b] += bytesPerSecond(l)
+			for _, region := range []int{a, b} {
+				if l.Medium == 0 || !j.s.Media[l.Medium-1].HalfDuplex() {
+					capacity[region] += bytesPerSecond(l)
+				} else if key := [2]int{region, l.Medium}; !counted[key] {
+					shared[region], counted[key] = shared[region]+j.s.Media[l.Medium-1].KbitPerS*1000/8, true
+				}
+			}
 		}
 	}
 	for row, r := range j.s.Traffic {
@@ -96,8 +102,8 @@ func (j *judge) cutBound(regions int, regionOf func(node int) int, overhead floa
 		}
 	}
 	for region, c := range capacity {
-		if c > 0 {
-			bound = max(bound, max(in[region], out[region])/c/j.h.End.Seconds())
+		if oneWay, bothWays := c+shared[region], 2*c+shared[region]; oneWay > 0 {
+			bound = max(bound, max(max(in[region], out[region])/oneWay, (in[region]+out[region])/bothWays)/j.h.End.Seconds())
 		}
 	}
 	return bound

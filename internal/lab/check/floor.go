@@ -56,6 +56,9 @@ func (j *judge) measureFloor(eligible samples) {
 func (j *judge) floorOf(row int, paths *scenario.Paths) time.Duration {
 	r, dice := j.s.Traffic[row], rand.New(rand.NewPCG(uint64(row), 0))
 	once := func(l *scenario.Link, bytes int) time.Duration {
+		if m := j.s.MediumOf(l, r.From); m != nil {
+			return l.Delay + m.LeastTime(bytes)
+		}
 		return l.Delay + time.Duration(float64(bytes)/bytesPerSecond(*l)*float64(time.Second))
 	}
 	mean := func(l *scenario.Link, bytes int) time.Duration {

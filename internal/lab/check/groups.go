@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strconv"
 
 	"harborline.example/voltmesh/internal/lab/history"
@@ -28,6 +29,9 @@ func groupsOf[K comparable](j *judge, eligible samples, keyOf func(row int) K) m
 	for key, part := range parts {
 		g := groups[key]
 		g.Eligible, g.P50Ms, g.P99Ms = len(part), new(part.quantile(500)), new(part.quantile(990))
+		if arrived := slices.DeleteFunc(part, func(s sample) bool { return s.delay == forever }); len(arrived) > 0 {
+			g.ArrivedP99Ms = new(arrived.quantile(990))
+		}
 		groups[key] = g
 	}
 	return groups

@@ -30,7 +30,7 @@ const maxCutSearches = 100
 
 // overload finds the cuts between two nodes, and plays the traffic through a perfect queue in front of each.
 // It tries the links of either end, those of either end's town, those of each town that every way crosses, the narrowest
-// cut between the two, and the links that lead into the destination's islands.
+// cut between the two, and the links that lead into the destination's islands. A half-duplex medium on their way is a cut too.
 type overload struct {
 	s        *scenario.Scenario
 	edges    [][]scenario.Edge
@@ -40,6 +40,8 @@ type overload struct {
 	demands  func() []demand // of each row
 	regions  map[region]queues
 	narrow   []narrowCut
+	shared   []sharedCut
+	paths    func() *scenario.Paths
 	searched map[[2]int]bool
 }
 
@@ -54,8 +56,8 @@ type narrowCut struct {
 	queues queues
 }
 
-func newOverload(s *scenario.Scenario, edges [][]scenario.Edge, t *scenario.Timeline, rowsAt func() [][]int, demands func() []demand) *overload {
-	return &overload{s: s, edges: edges, timeline: t, rowsAt: rowsAt, demands: demands, regions: map[region]queues{}, searched: map[[2]int]bool{}}
+func newOverload(s *scenario.Scenario, edges [][]scenario.Edge, t *scenario.Timeline, rowsAt func() [][]int, demands func() []demand, paths func() *scenario.Paths) *overload {
+	return &overload{s: s, edges: edges, timeline: t, rowsAt: rowsAt, demands: demands, paths: paths, regions: map[region]queues{}, searched: map[[2]int]bool{}}
 }
 
 // known yields the queues at the cuts that are known to lie between two nodes.
@@ -70,6 +72,11 @@ func (o *overload) known(from, to int) iter.Seq[queues] {
 				return
 			}
 		}
+		for _, c := range o.shared {
+			if c.parts(from, to) && !yield(c.queues) {
+				return
+			}
+		}
 		for _, c := range o.narrow {
 			if c.inside[from] && !c.inside[to] && !yield(c.queues) {
 				return
@@ -80,8 +87,9 @@ func (o *overload) known(from, to int) iter.Seq[queues] {
 
 // search adds the cuts that lie between two nodes at a time to those that are known, and reports whether it did.
 func (o *overload) search(from, to int, at time.Duration) bool {
+	added := o.searchMedia(from, to, at)
 	if from == to || o.searched[[2]int{from, to}] || len(o.searched) == maxCutSearches {
-		return false
+		return added
 	}
 	o.searched[[2]int{from, to}] = true
 	capacities := make([]float64, len(o.s.Links))
@@ -111,7 +119,7 @@ func (o *overload) addCut(inside []bool) {
 			rows = append(rows, row)
 		}
 	}
-	o.narrow = append(o.narrow, narrowCut{inside, o.play(members, func(v int) bool { return inside[v] }, rows)})
+	o.narrow = append(o.narrow, narrowCut{inside, o.play(members, func(v int) bool { return inside[v] }, true, rows)})
 }
 
 // shores returns the sender's side of the cut round each of the destination's islands. Many senders together can fill
@@ -185,7 +193,7 @@ func (o *overload) queuesOf(r region) queues {
 			}
 		}
 	}
-	o.regions[r] = o.play(members, inside, rows)
+	o.regions[r] = o.play(members, inside, r.out, rows)
 	return o.regions[r]
 }
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,25 +73,51 @@ type load struct {
 // leastCapacity, in bytes a second, allows for rounding in a sum of links. A cut with less is closed.
 const leastCapacity = 1
 
-// play takes the rows that cross the edge of a set of nodes through both queues.
-func (o *overload) play(members []int, inside func(int) bool, rows []int) queues {
+// play takes the rows that cross the edge of a set of nodes, outwards or inwards, through both queues.
+func (o *overload) play(members []int, inside func(int) bool, out bool, rows []int) queues {
 	var links []load
+	shared := map[int][]int{} // links, by their medium
 	for _, v := range members {
 		for _, e := range o.edges[v] {
-			if rate := goodput(o.s.Links[e.Link]); !inside(e.Friend) {
-				links = append(links, load{at: 0, capacity: rate})
-				for _, outage := range o.timeline.Links[e.Link] {
-					links = append(links, load{at: outage.From, capacity: -rate}, load{at: outage.To, capacity: rate})
-				}
+			l, sender := &o.s.Links[e.Link], v
+			if !out {
+				sender = e.Friend
+			}
+			switch {
+			case inside(e.Friend):
+			case o.s.MediumOf(l, sender) != nil:
+				shared[l.Medium] = append(shared[l.Medium], e.Link)
+			default:
+				links = append(links, o.linkLoads(e.Link, goodput(*l))...)
 			}
 		}
 	}
+	for _, number := range slices.Sorted(maps.Keys(shared)) {
+		links = append(links, o.channelLoads(&o.s.Media[number-1], shared[number])...)
+	}
+	return o.playRows(links, rows, func(r *scenario.Row) (bytes float64, copied bool) {
+		return float64(wireBytes(r.Bytes)), len(members) == 1 && r.From == members[0]
+	})
+}
+
+// linkLoads gives a cut that capacity while a link is up.
+func (o *overload) linkLoads(link int, rate float64) []load {
+	loads := []load{{at: 0, capacity: rate}}
+	for _, outage := range o.timeline.Links[link] {
+		loads = append(loads, load{at: outage.From, capacity: -rate}, load{at: outage.To, capacity: rate})
+	}
+	return loads
+}
+
+// playRows takes the changes of a cut's capacity. cost says what a row asks of the cut, and whether its sender's copies cross too.
+func (o *overload) playRows(links []load, rows []int, cost func(*scenario.Row) (bytes float64, copied bool)) queues {
 	offered, accepted := slices.Grow(slices.Clone(links), len(rows)+1), slices.Grow(links, len(rows)+1)
 	demands := o.demands()
 	for _, row := range rows {
 		r, d := &o.s.Traffic[row], &demands[row]
-		l := load{at: r.At, bytes: float64(wireBytes(r.Bytes))}
-		if d.offered && len(members) == 1 && r.From == members[0] && o.linksUp(r.From, r.At) > 1 {
+		bytes, copied := cost(r)
+		l := load{at: r.At, bytes: bytes}
+		if d.offered && copied && o.linksUp(r.From, r.At) > 1 {
 			// Two friends get a copy, and only one of those can also be the letter.
 			offered = append(offered, load{at: r.At, bytes: 2 * l.bytes})
 		} else if d.offered {

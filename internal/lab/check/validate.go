@@ -82,6 +82,9 @@ func validate(s *scenario.Scenario, h *history.History) (err error) {
 	for _, node := range h.Measures.Stalling {
 		index("node", node, len(s.Nodes))
 	}
+	if count := len(h.Measures.Channels); err == nil && count > 0 && count != len(s.Channels()) {
+		err = errors.New("the history is of another scenario: its media or thin links differ")
+	}
 	for _, f := range h.Measures.Flows {
 		index("link", f.Link, len(s.Links))
 	}

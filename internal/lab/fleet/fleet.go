@@ -53,6 +53,7 @@ type fleet struct {
 	root       string
 	needed     bool // the root, by a lab that may rejoin
 	relay      *udprelay.Relay
+	meters     *radio.Meters
 	webSockets []int     // the links that are on WebSocket, in order
 	members    []*member // the nodes on this machine
 	byNode     []*member // nil for a node on another machine
@@ -67,6 +68,7 @@ func newFleet(s *scenario.Scenario, o Options, trunk *udprelay.TrunkConfig) *fle
 	f := &fleet{
 		Options: o, scenario: s, edges: s.Edges(), log: log.New(o.Progress, "", 0), trunk: trunk,
 		byNode: make([]*member, len(s.Nodes)), counts: map[string]float64{},
+		meters:     radio.NewMeters(s),
 		webSockets: drawLinks(len(s.Links), o.WebSocket, o.Seed),
 	}
 	for node := range s.Nodes {
@@ -131,7 +133,12 @@ func (f *fleet) startRelay(number uint16) (err error) {
 		}
 		f.undo = append(f.undo, claim.Close)
 	}
-	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: f.trunk, Port: number, WebSockets: f.webSockets}
+	config := udprelay.Config{Nodes: len(f.scenario.Nodes), Seed: f.Seed, Trunk: f.trunk, Port: number, WebSockets: f.webSockets, Meters: f.meters}
+	for i, links := range f.scenario.LinksOnMedia() {
+		if len(links) > 0 {
+			config.Media = append(config.Media, udprelay.Medium{Medium: f.scenario.Media[i], Links: links})
+		}
+	}
 	if len(f.webSockets) > 0 {
 		f.counts["websocket_links"] = float64(len(f.webSockets))
 	}

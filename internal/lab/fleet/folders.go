@@ -173,7 +173,7 @@ func (f *fleet) writeFolders() error {
 			n.Friends = append(n.Friends, folder.Friend{
 				Certificate: certificates[edge.Friend](),
 				Address:     dial,
-				KbitPerS:    f.scenario.Links[edge.Link].KbitPerS,
+				KbitPerS:    f.scenario.ToldRate(&f.scenario.Links[edge.Link]),
 			})
 		}
 		if err := folder.Write(m.dir, n); err != nil || n.ListenWS == "" {

@@ -27,7 +27,7 @@ const (
 // measure collects this lab's figures since time 0. Bytes and processor time come first, so that they leave out the
 // cost of collecting.
 func (r *run) measure(ctx context.Context) history.Measures {
-	measures := history.Measures{Settle: r.settled, FalseLinkDeaths: new(int)}
+	measures := history.Measures{Settle: r.settled, FalseLinkDeaths: new(int), Channels: r.meters.Periods()}
 	measures.Memory, measures.Load = r.samplesSoFar()
 	r.counts["lab_cpu_s"] = (labCPU() - r.labCPUAt0).Seconds()
 	for i, flow := range r.flows() {

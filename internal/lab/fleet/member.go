@@ -142,6 +142,9 @@ func replaceDir(to, from string) error {
 
 // start does not wait for the API, so that the node's next fault is on time even if it strikes during the boot.
 func (m *member) start() error {
+	if err := m.fleet.relay.ResetRadios(m.node); err != nil {
+		return err
+	}
 	argv := []string{m.fleet.Binary, "run", "--dir", m.dir}
 	process, err := child.Start(argv, []string{"GOMAXPROCS=1"}, filepath.Join(m.dir, logFile))
 	if err != nil {

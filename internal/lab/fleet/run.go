@@ -145,6 +145,7 @@ func (r *run) begin(ctx context.Context) {
 	if r.spread == nil {
 		r.zero.Store(new(time.Now()))
 	}
+	r.meters.Begin(r.relay.Clock(*r.zero.Load()))
 	close(r.begun)
 }
 

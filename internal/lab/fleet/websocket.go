@@ -20,6 +20,9 @@ func drawLinks(links int, share float64, seed uint64) []int {
 // wayOf says where a node dials its friend on a link, or else where it listens for that friend's WebSocket. Only the
 // link's A dials one, as a home does whose uplink blocks UDP.
 func (f *fleet) wayOf(node, friend, link int) (dial, listenWS string) {
+	if radio := f.relay.RadioAddress(link, node); radio != "" {
+		return radio, ""
+	}
 	switch _, onWebSocket := slices.BinarySearch(f.webSockets, link); {
 	case !onWebSocket:
 		return f.relay.StandIn(friend).String(), ""

@@ -27,15 +27,20 @@ type coast struct {
 }
 
 // newCoast lays a chain of towns along a shore. One small town in seven is outlying: it hangs on two radio bridges.
-func newCoast(nodes int, uplinks bool, d draw.Dice) *land {
+func newCoast(o Options, d draw.Dice) *land {
 	c := &coast{land: &land{Scenario: &scenario.Scenario{}}, Dice: d}
-	c.Wiring = draw.NewWiring(c.Scenario, nodes, mostFriends)
+	c.Wiring = draw.NewWiring(c.Scenario, o.Nodes, mostFriends)
+	remote, nodes := o.Radios.sizes(o.Nodes, d), o.Nodes
+	for _, size := range remote {
+		nodes -= size
+	}
 	east, named := 0.0, map[string]int{}
 	for _, size := range c.townSizes(nodes) {
 		east = c.found(size, east, named)
 	}
 	c.chooseOutlying()
-	c.joinTowns(uplinks)
+	c.joinTowns(!o.NoUplinks)
+	c.foundRemotes(o.Radios, remote, east, named)
 	for town := range c.people {
 		c.wire(town)
 	}

@@ -12,7 +12,7 @@ import (
 func divide(graph *scenario.Scenario, d draw.Dice) *land {
 	const none = -1
 	towns, edges := townCount(len(graph.Nodes)), graph.Edges()
-	l := &land{Scenario: &scenario.Scenario{Nodes: slices.Clone(graph.Nodes), Links: graph.Links},
+	l := &land{Scenario: &scenario.Scenario{Nodes: slices.Clone(graph.Nodes), Links: graph.Links, Media: graph.Media},
 		people: make([][]int, towns), outlying: make([]bool, towns)}
 	for v := range l.Nodes {
 		l.Nodes[v].Town = none

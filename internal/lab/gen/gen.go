@@ -9,6 +9,7 @@
 package gen
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -33,6 +34,7 @@ type Options struct {
 	Load      float64 // a multiple of 5 messages a minute for each node
 	Seconds   int
 	Seed      uint64
+	Radios    Radios // only for a coast
 }
 
 const maxSeconds = 24 * 60 * 60
@@ -42,6 +44,7 @@ const (
 	graphStream = iota + 1
 	trafficStream
 	weatherStream
+	radiosStream
 )
 
 func (o Options) span() time.Duration { return time.Duration(o.Seconds) * time.Second }
@@ -70,9 +73,10 @@ func (o Options) validate(nodes int) error {
 // A land is a graph with what traffic and weather need to know of it.
 type land struct {
 	*scenario.Scenario
-	people   [][]int // of each town
-	services [][]int // of each town; never empty
-	outlying []bool  // the towns that a storm may cut off; at least one is, and at least one is not
+	people   [][]int  // of each town
+	services [][]int  // of each town; never empty
+	outlying []bool   // the towns that a storm may cut off; at least one is, and at least one is not
+	remotes  []remote // their towns come after all others
 }
 
 // Coast makes a coast of towns, with traffic and weather.
@@ -80,14 +84,14 @@ func Coast(o Options) (*scenario.Scenario, error) {
 	if o.Nodes < MinNodes || o.Nodes > MaxNodes {
 		return nil, fmt.Errorf("a coast has from %d to %d nodes, not %d", MinNodes, MaxNodes, o.Nodes)
 	}
-	if err := o.validate(o.Nodes); err != nil {
+	if err := cmp.Or(o.validate(o.Nodes), o.Radios.validate(o.Nodes)); err != nil {
 		return nil, err
 	}
-	return newCoast(o.Nodes, !o.NoUplinks, draw.New(o.Seed, graphStream)).animate(o), nil
+	return newCoast(o, draw.New(o.Seed, graphStream)).animate(o), nil
 }
 
 // OnGraph returns the graph (see [scenario.ReadLinks]) divided into towns, with new traffic and weather.
-// It ignores Nodes and NoUplinks.
+// It ignores Nodes, NoUplinks and Radios.
 func OnGraph(graph *scenario.Scenario, o Options) (*scenario.Scenario, error) {
 	if len(graph.Links) == 0 {
 		return nil, errors.New("the graph has no links")
@@ -101,6 +105,7 @@ func OnGraph(graph *scenario.Scenario, o Options) (*scenario.Scenario, error) {
 func (l *land) animate(o Options) *scenario.Scenario {
 	l.Traffic = l.traffic(o.perSecond(len(l.Nodes)), o.span(), draw.New(o.Seed, trafficStream))
 	l.Faults = l.faults(o.weather(), o.span(), draw.New(o.Seed, weatherStream))
+	l.isolate(o, draw.New(o.Seed, radiosStream))
 	return l.Scenario
 }
 

@@ -11,17 +11,18 @@ import (
 // Measures are the driver's own figures. What a driver leaves empty is null in the report.
 // Counts run from time 0 until the history's End.
 type Measures struct {
-	Flows           []Flow         `json:"flows,omitempty"`
-	Nodes           []Node         `json:"nodes,omitempty"`
-	Processes       []Process      `json:"processes,omitempty"`
-	Memory          []Memory       `json:"memory,omitempty"`
-	Load            []CoreTime     `json:"load,omitempty"`
-	Stretch         []Stretch      `json:"stretch,omitempty"`
-	Settle          *time.Duration `json:"settle_ns,omitempty"`         // from the cold start until time 0
-	FalseLinkDeaths *int           `json:"false_link_deaths,omitempty"` // links given up while they worked
-	Watches         []Watch        `json:"watches,omitempty"`
-	Disks           *Disks         `json:"disks,omitempty"`    // only the simulator can read them
-	Stalling        []int          `json:"stalling,omitempty"` // the nodes whose disks were made to stall
+	Flows           []Flow          `json:"flows,omitempty"`
+	Channels        [][3]report.Air `json:"channels,omitempty"` // the periods of each of the scenario's Channels
+	Nodes           []Node          `json:"nodes,omitempty"`
+	Processes       []Process       `json:"processes,omitempty"`
+	Memory          []Memory        `json:"memory,omitempty"`
+	Load            []CoreTime      `json:"load,omitempty"`
+	Stretch         []Stretch       `json:"stretch,omitempty"`
+	Settle          *time.Duration  `json:"settle_ns,omitempty"`         // from the cold start until time 0
+	FalseLinkDeaths *int            `json:"false_link_deaths,omitempty"` // links given up while they worked
+	Watches         []Watch         `json:"watches,omitempty"`
+	Disks           *Disks          `json:"disks,omitempty"`    // only the simulator can read them
+	Stalling        []int           `json:"stalling,omitempty"` // the nodes whose disks were made to stall
 	// Counts are any further totals. They add up across machines, and appear in the report under "counts".
 	Counts map[string]float64 `json:"counts,omitempty"`
 }
@@ -69,19 +70,31 @@ type Flow struct {
 }
 
 // Use is the share of its rate that each link needed, from A and from B, to carry its flows in that time.
+// For a link on a medium it is the share that all of that medium's links needed.
 // The flows must be of the scenario's links.
 func (m *Measures) Use(s *scenario.Scenario, over time.Duration) [][2]float64 {
 	use := make([][2]float64, len(s.Links))
 	if over <= 0 {
 		return use
 	}
+	shared := map[*scenario.Medium]float64{}
 	for _, f := range m.Flows {
 		direction := 0
 		if f.Back {
 			direction = 1
 		}
 		kbit := (float64(f.Control) + float64(f.Other)) * 8 / 1000
-		use[f.Link][direction] += kbit / float64(s.Links[f.Link].KbitPerS) / over.Seconds()
+		l := &s.Links[f.Link]
+		if medium := s.MediumOf(l, l.Ends()[direction]); medium != nil {
+			shared[medium] += kbit / medium.KbitPerS / over.Seconds()
+		} else {
+			use[f.Link][direction] += kbit / float64(l.KbitPerS) / over.Seconds()
+		}
+	}
+	for i := range s.Links {
+		for direction, sender := range s.Links[i].Ends() {
+			use[i][direction] += shared[s.MediumOf(&s.Links[i], sender)]
+		}
 	}
 	return use
 }
@@ -160,6 +173,14 @@ type Stretch struct {
 
 func (m *Measures) merge(other Measures) {
 	m.Flows = append(m.Flows, other.Flows...)
+	for i, periods := range other.Channels {
+		if i == len(m.Channels) {
+			m.Channels = append(m.Channels, [3]report.Air{})
+		}
+		for p, air := range periods {
+			m.Channels[i][p] = m.Channels[i][p].Plus(air)
+		}
+	}
 	m.Nodes = append(m.Nodes, other.Nodes...)
 	m.Processes = append(m.Processes, other.Processes...)
 	m.Memory = append(m.Memory, other.Memory...)

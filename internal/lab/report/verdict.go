@@ -44,9 +44,7 @@ func (r *Report) Network() string {
 func (r *Report) Summary() string {
 	var b strings.Builder
 	line := func(label string, parts ...string) {
-		if parts = slices.DeleteFunc(parts, func(p string) bool { return p == "" }); len(parts) > 0 {
-			fmt.Fprintf(&b, "%-9s %s\n", label, strings.Join(parts, ", "))
-		}
+		b.WriteString(summaryLine(label, parts...))
 	}
 	line("Network", r.Network(), settling(r.SettleS))
 	line("Messages", fmt.Sprintf("%d offered, %d accepted, %d delivered", r.Offered, r.Accepted, r.Delivered),
@@ -61,6 +59,7 @@ func (r *Report) Summary() string {
 		figure("%.0f fields a node", r.FieldsMean, 1), figure("%.2f copies a message", r.CopiesPerMessage, 1))
 	line("Links", figure("the busiest %.1f%% used", r.BusiestLink, 100),
 		figure("%.0f control bytes a second", r.ControlBytesPerLinkS, 1))
+	b.WriteString(r.ThinSummary())
 	line("Disks", figure("%.1f commits a message", r.CommitsPerMessage, 1), figure("%.1f syncs", r.SyncsPerMessage, 1),
 		labelled("between those that never stall:", r.BetweenSteadyDisks.delays()))
 	line("Process", figure("%.1f MiB private", r.PrivateMiBMean, 1), figure("%.1f at most", r.PrivateMiBPeak, 1),
@@ -68,6 +67,14 @@ func (r *Report) Summary() string {
 	line("Cores", figure("%.0f%% busy at first", r.LoadFirst20s, 100), figure("%.0f%% in the worst 20 s", r.LoadWorst20s, 100),
 		figure("%.0f%% 30 s after the last fault", r.LoadAfterFaults, 100))
 	return b.String()
+}
+
+// summaryLine is empty if all its parts are.
+func summaryLine(label string, parts ...string) string {
+	if parts = slices.DeleteFunc(parts, func(p string) bool { return p == "" }); len(parts) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%-9s %s\n", label, strings.Join(parts, ", "))
 }
 
 // A Figure is a measured value in words.
@@ -108,7 +115,16 @@ func (g *Group) delays() string {
 	if g == nil || g.Eligible == 0 {
 		return ""
 	}
-	return wait("median", g.P50Ms, "%.0f ms") + ", " + wait("p99", g.P99Ms, "%.0f ms")
+	return wait("median", g.P50Ms, "%.0f ms") + ", " + g.p99()
+}
+
+// p99 says more than never, since a few refusals are enough for that.
+func (g *Group) p99() string {
+	text := wait("p99", g.P99Ms, "%.0f ms")
+	if g.P99Ms != nil && *g.P99Ms >= Never {
+		text += figure(" (%.0f ms for those that arrived)", g.ArrivedP99Ms, 1)
+	}
+	return text
 }
 
 func labelled(label, value string) string {

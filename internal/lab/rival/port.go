@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/radio"
+	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -37,8 +38,9 @@ const (
 // A port sends on one arc. Like Voltmesh it keeps the queue out of the radio, and drops nothing.
 type port struct {
 	out        radio.Channel
-	free       time.Duration // when the radio has sent all that it was given
-	awake      bool          // an event will serve the lanes
+	medium     *scenario.Medium // or nil
+	free       *time.Duration   // when the radio has sent all that it was given; the ports on a medium share it
+	awake      bool             // an event will serve the lanes
 	head, tail [lanes]*packet
 	toll       toll
 }
@@ -52,9 +54,14 @@ type event struct {
 
 func (r *run) makePorts(seed uint64) {
 	r.ports = make([]port, len(r.arcs))
+	free, shared := make([]time.Duration, len(r.arcs)), make([]time.Duration, len(r.s.Media))
 	for i, a := range r.arcs {
 		l := r.s.Links[a.link]
 		r.ports[i].out = radio.New(radio.Conditions{Delay: l.Delay, KbitPerS: float64(l.KbitPerS), Loss: l.Loss}, wire.Mix(seed)+uint64(i))
+		r.ports[i].free = &free[i]
+		if m := r.s.MediumOf(&l, l.Other(int(a.to))); m != nil {
+			r.ports[i].medium, r.ports[i].free, r.ports[i].out.KbitPerS = m, &shared[l.Medium-1], m.KbitPerS
+		}
 	}
 }
 
@@ -107,10 +114,10 @@ func (r *run) serve(arc int32) {
 	port := &r.ports[arc]
 	for in := range port.head {
 		for port.head[in] != nil {
-			if port.free > r.now {
+			if *port.free > r.now {
 				if !port.awake {
 					port.awake = true
-					r.events.push(port.free, event{arc: arc})
+					r.events.push(*port.free, event{arc: arc})
 				}
 				return
 			}
@@ -119,7 +126,7 @@ func (r *run) serve(arc int32) {
 			port.toll.sent, port.toll.queued = port.toll.sent+p.wireSize(), port.toll.queued-p.wireSize()
 			at, arrives := port.transmit(r.now, p.size)
 			if !arrives {
-				at = port.free + 2*port.out.Delay + port.out.Airtime(ackSize) + resendSlack
+				at = *port.free + 2*port.out.Delay + port.out.Airtime(ackSize) + resendSlack
 			}
 			r.events.push(at, event{arc, !arrives, p})
 		}
@@ -130,7 +137,13 @@ func (r *run) serve(arc int32) {
 var blank [radio.MTU]byte
 
 func (p *port) transmit(now time.Duration, size int) (at time.Duration, arrives bool) {
-	p.free = max(now, p.free) + p.out.Airtime(size)
+	if m := p.medium; m != nil { // a rival pays for key-ups, but neither collides nor waits for a slot
+		*p.free = max(now, *p.free) + m.LeastTime(size+radio.Headers)
+		p.out.Count(blank[:size], size+m.Overhead())
+		arrivals, copies := p.out.Carry(*p.free, blank[:size])
+		return arrivals[0], copies > 0
+	}
+	*p.free = max(now, *p.free) + p.out.Airtime(size)
 	arrivals, copies := p.out.Send(now, blank[:size])
 	return arrivals[0], copies > 0
 }

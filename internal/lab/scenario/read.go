@@ -23,7 +23,7 @@ type file struct {
 
 var (
 	nodesFile   = file{"nodes.csv", []string{"name", "town", "x_km", "y_km"}, 2, MaxNodes, (*loader).nodes}
-	linksFile   = file{"links.csv", []string{"a", "b", "kind", "delay_ms", "kbit_s", "loss"}, 6, MaxLinks, (*loader).links}
+	linksFile   = file{"links.csv", []string{"a", "b", "kind", "delay_ms", "kbit_s", "loss", "medium"}, 6, MaxLinks, (*loader).links}
 	trafficFile = file{"traffic.csv", []string{"at_ms", "from", "to", "bytes", "deadline_s", "urgent"}, 5, MaxRows, (*loader).traffic}
 	faultsFile  = file{"faults.csv", []string{"at_ms", "action", "a", "b"}, 4, MaxRows, (*loader).faults}
 )
@@ -35,7 +35,7 @@ func Read(dir string) (*Scenario, error) {
 		return nil, fmt.Errorf("a scenario is a folder with links.csv in it: %w", err)
 	}
 	l := newLoader(&Scenario{})
-	for _, f := range []file{nodesFile, linksFile, trafficFile, faultsFile} {
+	for _, f := range []file{nodesFile, linksFile, mediaFile, trafficFile, faultsFile} {
 		found := slices.DeleteFunc(slices.Clone(entries), func(e fs.DirEntry) bool { return !strings.EqualFold(e.Name(), f.name) })
 		switch {
 		case len(found) > 1:
@@ -49,6 +49,7 @@ func Read(dir string) (*Scenario, error) {
 			return nil, err
 		}
 	}
+	l.shareMedia()
 	return l.Scenario, nil
 }
 
@@ -58,6 +59,7 @@ func ReadLinks(path string) (*Scenario, error) {
 	if err := l.load(linksFile, path); err != nil {
 		return nil, err
 	}
+	l.shareMedia()
 	return l.Scenario, nil
 }
 
@@ -72,10 +74,13 @@ type loader struct {
 	nodeNamed map[string]int
 	townNamed map[string]int
 	linkOf    map[[2]int]int
+
+	labels     []*label
+	labelNamed map[string]*label
 }
 
 func newLoader(s *Scenario) *loader {
-	l := &loader{s, s.Index(), map[string]int{}, map[[2]int]int{}}
+	l := &loader{s, s.Index(), map[string]int{}, map[[2]int]int{}, nil, map[string]*label{}}
 	for i, link := range s.Links {
 		l.linkOf[pair(link.A, link.B)] = i
 	}
@@ -169,7 +174,7 @@ func (l *loader) links(t *table) {
 		}
 		l.linkOf[pair(a, b)] = len(l.Links)
 		l.Links = append(l.Links, Link{A: a, B: b, Kind: Kind(kind),
-			Delay: t.duration(3, time.Millisecond, 0, MaxDelay), KbitPerS: t.whole(4, 1, MaxKbitPerS), Loss: t.number(5, 0, 1)})
+			Delay: t.duration(3, time.Millisecond, 0, MaxDelay), KbitPerS: l.rate(t, Kind(kind)), Loss: t.number(5, 0, 1)})
 	}
 	if len(l.Links) == 0 {
 		t.fail("there are no links")

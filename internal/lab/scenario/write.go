@@ -3,25 +3,41 @@ package scenario
 import (
 	"encoding/csv"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 )
 
-// Write saves the scenario's four files in a folder, which it makes if need be.
+// Write saves the scenario's files in a folder, which it makes if need be.
 func (s *Scenario) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	name := func(v int) string { return s.Nodes[v].Name }
-	in := func(unit, d time.Duration) string { return decimal(float64(d) / float64(unit)) }
+	media, links := slices.DeleteFunc(slices.Clone(s.Media), func(m Medium) bool { return m.Label == "" }), linksFile
+	if len(media) > 0 {
+		if err := writeFile(dir, mediaFile, media, Medium.cells); err != nil {
+			return err
+		}
+	} else {
+		links.columns = links.columns[:links.required]
+		if err := os.Remove(filepath.Join(dir, mediaFile.name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	return errors.Join(
 		writeFile(dir, nodesFile, s.Nodes, func(n Node) []string {
 			return []string{n.Name, s.Towns[n.Town], decimal(n.X), decimal(n.Y)}
 		}),
-		writeFile(dir, linksFile, s.Links, func(l Link) []string {
-			return []string{name(l.A), name(l.B), l.Kind.String(), in(time.Millisecond, l.Delay), strconv.Itoa(l.KbitPerS), decimal(l.Loss)}
+		writeFile(dir, links, s.Links, func(l Link) []string {
+			cells := []string{name(l.A), name(l.B), l.Kind.String(), in(time.Millisecond, l.Delay), strconv.Itoa(l.KbitPerS), decimal(l.Loss), ""}
+			if l.Medium > 0 {
+				cells[6] = s.Media[l.Medium-1].Label
+			}
+			return cells[:len(links.columns)]
 		}),
 		writeFile(dir, trafficFile, s.Traffic, func(r Row) []string {
 			urgent := ""
@@ -36,6 +52,8 @@ func (s *Scenario) Write(dir string) error {
 		}),
 	)
 }
+
+func in(unit, d time.Duration) string { return decimal(float64(d) / float64(unit)) }
 
 func writeFile[T any](dir string, f file, rows []T, cells func(T) []string) error {
 	out, err := os.Create(filepath.Join(dir, f.name))

@@ -16,7 +16,7 @@ const (
 	syncEnds
 	clientActs
 	turnComes
-	airClears
+	airChanges
 )
 
 // An event is something that will happen to one station.
@@ -31,7 +31,7 @@ type event struct {
 	packet []byte        // packetArrives
 	boot   uint32        // syncEnds: the boot that began the sync
 	log    string        // syncEnds
-	act    func()        // clientActs
+	act    func()        // clientActs and airChanges
 }
 
 // due places an event in the one order that all events have. The rank is made of the index of the station that

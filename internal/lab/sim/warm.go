@@ -32,7 +32,7 @@ func (s *station) warm(e *event) {
 	prefetch.Slice(s.friendsAt)
 	prefetch.Slice(s.ports)
 	links := s.allLinks()
-	if e.kind == packetArrives && (len(e.packet) < leastParcel || link.IsControl(e.packet)) {
+	if e.kind == packetArrives && e.port != noPort && (len(e.packet) < leastParcel || link.IsControl(e.packet)) {
 		links.From, links.To = int(e.port), int(e.port)+1
 	}
 	for _, p := range s.ports[links.From:links.To] {

@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/voltmesh/internal/lab/draw"
@@ -28,7 +29,7 @@ func (l *land) addMedia(d draw.Dice) {
 			}
 		}
 		rate := max(64, float64(ends)*leastShare) * max(1, l.plan.Load) * d.Scaled(1, 4)
-		l.Media = append(l.Media, scenario.Medium{Nodes: nodes, KbitPerS: int(rate), Queue: draw.OneOf(d, 50, 1000, 1000)})
+		l.Media = append(l.Media, scenario.Medium{Nodes: nodes, KbitPerS: math.Trunc(rate), Queue: draw.OneOf(d, 50, 1000, 1000)})
 	}
 	for _, people := range l.people {
 		homes := slices.DeleteFunc(slices.Clone(people), func(v int) bool { return onBridge[v] })

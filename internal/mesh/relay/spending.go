@@ -1,5 +1,7 @@
 package relay
 
+import "cmp"
+
 // Spending is bytes on a link, by what they were for.
 type Spending struct {
 	Bodies        uint64
@@ -18,17 +20,32 @@ func (r *Relay) Apportion(datagram []byte, size int, to *Spending) {
 	case batch:
 		to.Adverts += uint64(size)
 	case bundle:
-		rest := 0
-		for _, p := range cargo {
-			rest += p.packed
-		}
-		for _, p := range cargo {
-			share := size * p.packed / rest
-			*to.accountOf(p) += uint64(share)
-			size, rest = size-share, rest-p.packed
-		}
+		cargo.divide(size, func(p *Packet, share int) { *to.accountOf(p) += uint64(share) })
 	default:
 		to.Upkeep += uint64(size)
+	}
+}
+
+// Itemise is like Apportion, and shows each packet with its share of the bytes. A datagram with no packets is one item.
+func (r *Relay) Itemise(datagram []byte, size int, item func(cause string, p *Packet, bytes int)) {
+	if cargo, ok := r.Links.Cargo(datagram).(bundle); ok {
+		cargo.divide(size, func(p *Packet, share int) { item(cmp.Or(kindCauses[min(p.Kind, kinds)], "other"), p, share) })
+		return
+	}
+	cause, _ := r.Cause(datagram)
+	item(cause, nil, size)
+}
+
+// divide shares the size of a datagram among its packets.
+func (b bundle) divide(size int, each func(p *Packet, share int)) {
+	rest := 0
+	for _, p := range b {
+		rest += p.packed
+	}
+	for _, p := range b {
+		share := size * p.packed / rest
+		each(p, share)
+		size, rest = size-share, rest-p.packed
 	}
 }
 
