@@ -2,16 +2,20 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"harborline.example/voltmesh/internal/lab/couriermodel"
+	"harborline.example/voltmesh/internal/lab/explore"
 	"harborline.example/voltmesh/internal/lab/mailmodel"
 )
 
+var models = []func(io.Writer, explore.Options) (checked, surprises int){mailmodel.Check, couriermodel.Check}
+
 func modelCommand() *cobra.Command {
-	var o mailmodel.Options
+	var o explore.Options
 	var pattern string
 	cmd := &cobra.Command{
 		Use:   "model",
@@ -23,14 +27,18 @@ func modelCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--run: %w", err)
 			}
-			if o.Bits < 12 || o.Bits > 34 {
-				return fmt.Errorf("--bits must be from 12 to 34")
+			if o.Bits < 16 || o.Bits > 34 {
+				return fmt.Errorf("--bits must be from 16 to 34")
 			}
-			checked, surprises := mailmodel.Check(cmd.OutOrStdout(), o)
-			switch more, others := couriermodel.Check(cmd.OutOrStdout(), couriermodel.Options{Match: o.Match, Restore: o.Restore}); {
-			case checked+more == 0:
+			var checked, surprises int
+			for _, check := range models {
+				n, wrong := check(cmd.OutOrStdout(), o)
+				checked, surprises = checked+n, surprises+wrong
+			}
+			switch {
+			case checked == 0:
 				return fmt.Errorf("no run's name matches %q", pattern)
-			case surprises+others > 0:
+			case surprises > 0:
 				return errFailed
 			}
 			return nil

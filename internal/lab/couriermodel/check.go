@@ -1,75 +1,51 @@
 package couriermodel
 
 import (
-	"fmt"
 	"hash/maphash"
 	"io"
-	"regexp"
-	"slices"
 	"strings"
+
+	"harborline.example/voltmesh/internal/lab/explore"
 )
 
-// Options say which runs to check.
-type Options struct {
-	Match   *regexp.Regexp // of the runs' names
-	Restore bool           // put the rule back in the runs that are without one
-}
-
-// Check prints the result of each run. It returns how many it checked, and how many did not end as they should.
-func Check(w io.Writer, o Options) (checked, surprises int) {
+// Check is [explore.Check] for the runs of this model.
+func Check(w io.Writer, o explore.Options) (checked, surprises int) {
+	var all []explore.Run
 	for _, r := range runs {
-		if !o.Match.MatchString(r.name) {
-			continue
+		e := explore.Run{Name: r.name, System: r.space(), Fails: r.breaks != 0, Breaks: r.breaks.text()}
+		if restored := r; r.without != 0 {
+			restored.without = 0
+			e.Restored = restored.space()
 		}
-		if o.Restore && r.without != 0 {
-			r.name, r.without, r.breaks = strings.Replace(r.name, "without/", "with/", 1), 0, 0
-		}
-		states, broken, trace := r.search()
-		result := fmt.Sprintf("%s (%d states)", broken, states)
-		if checked++; broken != r.breaks {
-			surprises++
-			result = "SURPRISE: " + result
-		}
-		fmt.Fprintf(w, "%-36s %s\n", r.name, result)
-		for _, t := range trace {
-			fmt.Fprintln(w, "    "+strings.Replace(t.text, "%d", fmt.Sprint(t.n), 1))
-		}
+		all = append(all, e)
 	}
-	return checked, surprises
+	return explore.Check(w, all, o)
 }
 
-// search goes breadth first, so its trace is a shortest one. It knows a state again by a hash of 64 bits.
-func (r *run) search() (states int, broken promise, trace []step) {
-	type way struct {
-		step
-		before *way
-	}
-	type visit struct {
-		state
-		*way
-	}
+func (r run) space() explore.Space[state] {
 	seed := maphash.MakeSeed()
-	seen := map[uint64]struct{}{maphash.Comparable(seed, state{}): {}}
-	for queue := []visit{{}}; len(queue) > 0; queue = queue[1:] {
-		v := &queue[0]
-		if broken = v.broken; broken == 0 {
-			if broken = r.judgeProgress(&v.state); broken != 0 {
-				trace = []step{{text: "and all goes on with no fault"}}
-			}
-		}
-		if broken != 0 {
-			for w := v.way; w != nil; w = w.before {
-				trace = append(trace, w.step)
-			}
-			slices.Reverse(trace)
-			break
-		}
-		r.steps(&v.state, func(t step, next *state) {
-			hash := maphash.Comparable(seed, *next)
-			if _, old := seen[hash]; !old {
-				seen[hash], queue = struct{}{}, append(queue, visit{*next, &way{t, v.way}})
-			}
-		})
+	return explore.Space[state]{
+		NewExpander: func() explore.Expander[state] { return r.expand },
+		Hash:        func(s *state) uint64 { return maphash.Comparable(seed, *s) },
 	}
-	return len(seen), broken, trace
+}
+
+// expand is an [explore.Expander]. A state is stuck if a promise breaks as all goes on from it with no fault.
+func (r *run) expand(s *state, visit func(explore.Step, *state, string)) (stuck string) {
+	r.steps(s, func(t step, next *state) {
+		step := explore.Step{Text: t.text, N: -1}
+		if strings.Contains(t.text, "%d") {
+			step.N = int(t.n)
+		}
+		visit(step, next, next.broken.text())
+	})
+	return r.judgeProgress(s).text()
+}
+
+// text is "" if no promise is broken.
+func (p promise) text() string {
+	if p == 0 {
+		return ""
+	}
+	return p.String()
 }

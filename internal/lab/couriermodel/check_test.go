@@ -5,12 +5,13 @@ import (
 	"strings"
 	"testing"
 
+	"harborline.example/voltmesh/internal/lab/explore"
 	"harborline.example/voltmesh/internal/long"
 )
 
 func expect(t *testing.T, pattern string, restore bool, runs int) {
 	var out strings.Builder
-	if checked, surprises := Check(&out, Options{regexp.MustCompile(pattern), restore}); checked != runs || surprises > 0 {
+	if checked, surprises := Check(&out, explore.Options{Match: regexp.MustCompile(pattern), Bits: 24, Limit: 1e7, Restore: restore}); checked != runs || surprises > 0 {
 		t.Errorf("%d of %d runs, %d surprises:\n%s", checked, runs, surprises, &out)
 	}
 }

@@ -1,67 +1,32 @@
 package mailmodel
 
 import (
-	"cmp"
 	"fmt"
 	"io"
-	"regexp"
-	"runtime/debug"
-	"strings"
-	"time"
+
+	"harborline.example/voltmesh/internal/lab/explore"
 )
 
 // Options say which runs to check, and how hard.
-type Options struct {
-	Match   *regexp.Regexp // of the runs' names
-	Bits    int            // an exhaustive search has room for 2^Bits states, at 8 bytes each
-	Limit   int            // the most states to search for a shortest counterexample
-	Walks   int            // if not 0, so many random runs, in place of the number that a run names
-	Restore bool           // put the rule back in the runs that are without one, to show that it alone was the cause
-}
+type Options = explore.Options
 
-// Check prints the result of each run. It returns how many it checked, and how many did not end as they should.
+// Check is [explore.Check] for the runs of this model.
 func Check(w io.Writer, o Options) (checked, surprises int) {
+	var all []explore.Run
 	for _, r := range runs {
-		if !o.Match.MatchString(r.name) {
-			continue
-		}
-		if o.Restore && r.removed != 0 {
-			r.name, r.removed, r.fails = strings.Replace(r.name, "without/", "with/", 1), 0, false
-		}
-		began := time.Now()
-		result, trace, expected := r.check(o)
-		checked++
-		if !expected {
-			surprises++
-			result = "SURPRISE: " + result
-		}
-		fmt.Fprintf(w, "%-36s %s, %.0f s   S%v D%v disks %d messages %d\n",
-			r.name, result, time.Since(began).Seconds(), r.ends[src], r.ends[dst], r.disks, r.messages)
-		for _, line := range trace {
-			fmt.Fprintln(w, "    "+line)
-		}
+		all = append(all, r.explored())
 	}
-	return checked, surprises
+	return explore.Check(w, all, o)
 }
 
-func (r *run) check(o Options) (result string, trace []string, expected bool) {
-	if r.walks > 0 {
-		r.walks = cmp.Or(o.Walks, r.walks)
-		wrong, trace := r.wander()
-		return fmt.Sprintf("%s in %d random runs", cmp.Or(wrong, "holds"), r.walks), trace, (wrong != "") == r.fails
+func (r run) explored() explore.Run {
+	e := explore.Run{
+		Name: r.name, System: r.space(), Fails: r.fails, Walks: r.walks,
+		Size: fmt.Sprintf("S%v D%v disks %d messages %d", r.ends[src], r.ends[dst], r.disks, r.messages),
 	}
-	found := "no counterexample"
-	if !r.fails {
-		states, wrong := r.exhaust(o.Bits)
-		debug.FreeOSMemory()
-		switch wrong {
-		case "":
-			return fmt.Sprintf("holds in all %d states", states), nil, true
-		case tableFull:
-			return wrong, nil, false
-		}
-		found = wrong
+	if restored := r; r.removed != 0 {
+		restored.removed = 0
+		e.Restored = restored.space()
 	}
-	states, wrong, trace := r.shortest(o.Limit)
-	return fmt.Sprintf("%s (%d states)", cmp.Or(wrong, found), states), trace, r.fails && wrong != ""
+	return e
 }

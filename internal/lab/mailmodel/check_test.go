@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"harborline.example/voltmesh/internal/lab/explore"
 )
 
 // The whole model takes minutes and gigabytes. These runs take seconds, and reach every file of rules.
@@ -40,6 +42,7 @@ func TestAQuickSlice(t *testing.T) {
 		{"but could with holes", `without/cursor-keeps-holes`, true, 1},
 		{"a doubt may be narrowed only so far", `without/quiet-has-no-verdict`, false, 1},
 		{"and that is safe", `without/quiet-has-no-verdict|random/(gists|failed-unsent)`, true, 3},
+		{"a sender keeps a fork's mail in order", `without/(two-verdicts-at-sender|remember-last)`, false, 2},
 		{"limits are real", `limit/(no-cursor-doubles|fork-and-friend|strict-waits|boot-eras-strand|late-blank)`, false, 5},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -55,9 +58,10 @@ func TestAQuickSlice(t *testing.T) {
 func TestABrokenPromiseIsASurprise(t *testing.T) {
 	r := system("", sound, side{3, 0, 1, 0}, 1, 1, without(askEveryFriend), only(twice))
 	r.fails = false
-	result, trace, expected := r.check(Options{Bits: 16, Limit: 1e5})
-	if expected || !strings.HasPrefix(result, twice) || len(trace) == 0 {
-		t.Fatal(result, trace, expected)
+	var out strings.Builder
+	_, surprises := explore.Check(&out, []explore.Run{r.explored()}, Options{Match: regexp.MustCompile(""), Bits: 16, Limit: 1e5})
+	if surprises != 1 || !strings.Contains(out.String(), "SURPRISE: "+twice) || !strings.Contains(out.String(), "\n    D takes letter 0\n") {
+		t.Fatal(&out)
 	}
 }
 
