@@ -2,7 +2,6 @@ package api
 
 import (
 	"slices"
-	"strings"
 	"sync"
 )
 
@@ -24,7 +23,7 @@ type bookmarks struct {
 }
 
 func (b *bookmarks) index(subscriber uint64, id string) int {
-	return slices.IndexFunc(b.list, func(m bookmark) bool { return m.subscriber == subscriber && strings.EqualFold(m.id, id) })
+	return slices.IndexFunc(b.list, func(m bookmark) bool { return m.subscriber == subscriber && m.id == id })
 }
 
 func (b *bookmarks) add(m bookmark) {

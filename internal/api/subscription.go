@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/forward"
@@ -26,18 +25,11 @@ type subscription struct {
 	idle chan struct{} // has a value while nothing is unsent, and to take that makes it read again
 }
 
-// A notification also says whether it is shown out of the inbox's order, as a [mail.Message] does.
+// A notification also says how it can have been shown out of the inbox's order. The node's own letters and the others are
+// confirmed apart, so either kind can overtake the other. One that is behind turned up after later ones.
 type notification struct {
 	forward.Notification
-	ahead, behind bool
-}
-
-// event has its id in lower case if it is ahead. So that id never stands for all the mail before it, even with its bookmark gone.
-func (n notification) event() forward.Notification {
-	if n.ahead {
-		n.ID = strings.ToLower(n.ID)
-	}
-	return n.Notification
+	own, behind bool
 }
 
 type topic struct {
@@ -98,13 +90,17 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 	if err != nil {
 		return nil, err
 	}
+	me, err := deskOf(r).Me()
+	if err != nil {
+		return nil, err
+	}
 	return &topic{growth: deskOf(r).InboxGrowth, read: func(after string) (list []notification, _ string, _ error) {
 		messages, cursor, err := mail.GoOn(after, func(after string) ([]mail.Message, string, error) { // ntfy has no way to warn
 			r.Form.Set("after", after)
 			return look(1)
 		})
 		for _, m := range messages {
-			list = append(list, notification{forward.OfMessage(MessageJSON(m)).Notification("mail"), m.Ahead, m.Behind})
+			list = append(list, notification{forward.OfMessage(MessageJSON(m)).Notification("mail"), string(m.From) == me.Node, m.Behind})
 		}
 		return list, cursor, err
 	}}, nil
@@ -179,6 +175,7 @@ func (s *subscription) skip(since string) error {
 		if t == nil || marked && t.resume(mark.cursors[i], mark.id) {
 			continue
 		}
+		passed := map[bool]bool{} // by whether they are the node's own
 	search:
 		for ahead := *t; ; {
 			if err := ahead.advance(); err != nil {
@@ -193,10 +190,12 @@ func (s *subscription) skip(since string) error {
 				case "", "none":
 					*t, t.unsent = ahead, ahead.unsent[i+1:]
 				case n.ID:
-					*t, t.unsent = ahead, ahead.unsent[i+1:]
+					if !passed[!n.own] {
+						*t, t.unsent = ahead, ahead.unsent[i+1:]
+					}
 					break search
 				default:
-					if n.behind {
+					if passed[n.own] = true; n.behind {
 						break search
 					}
 				}
@@ -249,7 +248,7 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 				continue
 			}
 			s.given.add(bookmark{s.subscriber, n.ID, [2]string{s.topics[0].position(), s.topics[1].position()}, time.Now().Unix()})
-			if send(n.event()) != nil {
+			if send(n.Notification) != nil {
 				return
 			}
 			continue

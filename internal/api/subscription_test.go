@@ -3,10 +3,12 @@ package api
 import (
 	"context"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/forward"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
@@ -14,13 +16,13 @@ import (
 )
 
 // pollOf polls two topics. Each letter is a notification that was sent before 1970, and a cursor lists those that were read.
-// F is ahead while b is not there, and R has been recovered.
+// F is the node's own, so it can be shown before b is there, and R has been recovered.
 func pollOf(t *testing.T, sub subscription, bulletins, inbox string, skip func(*subscription) error) (got string) {
 	for i, all := range []string{bulletins, inbox} {
 		sub.topics[i] = &topic{growth: func() <-chan struct{} { return nil }, read: func(after string) (list []notification, _ string, _ error) {
 			for id := range strings.SplitSeq(all, "") {
 				if !strings.Contains(after, id) && (i == 0 || list == nil) {
-					list, after = append(list, notification{forward.Notification{ID: id, Time: -12}, id == "F" && !strings.Contains(all, "b"), id == "R"}), after+id
+					list, after = append(list, notification{forward.Notification{ID: id, Time: -12}, id == "F", id == "R"}), after+id
 				}
 			}
 			return list, after, nil
@@ -63,7 +65,7 @@ func TestAStreamSkipsNothingThatCameLateAndRepeatsNoTopic(t *testing.T) {
 }
 
 func TestAStreamThatLostItsBookmarkSkipsNothingThatCameLate(t *testing.T) {
-	for _, c := range []struct{ before, after, want string }{{"aF", "abFd", "abFd"}, {"ac", "aRcd", "aRcd"}, {"abF", "abFd", "d"}, {"ac", "acRd", "Rd"}} {
+	for _, c := range []struct{ before, after, want string }{{"aF", "abFd", "abFd"}, {"ac", "aRcd", "aRcd"}, {"abF", "abFd", "abFd"}, {"a", "aFb", "Fb"}, {"F", "Fab", "ab"}, {"ab", "abd", "d"}, {"ac", "acRd", "Rd"}} {
 		had := pollOf(t, subscription{given: new(bookmarks)}, "", c.before, func(*subscription) error { return nil })
 		restarted := subscription{given: new(bookmarks)}
 		if got := pollOf(t, restarted, "", c.after, func(s *subscription) error { return s.skip(had[len(had)-1:]) }); got != c.want {
@@ -134,6 +136,41 @@ func TestAPhoneGoesOnFromALostPlace(t *testing.T) {
 	}
 	if list, _, err := inbox.read("lost"); len(list) != 1 {
 		t.Errorf("got %+v, %v", list, err)
+	}
+}
+
+// overtaken has a letter from the node itself, and at first withholds an earlier one from a neighbour.
+type overtaken struct {
+	*fake
+	withheld bool
+}
+
+func (overtaken) Me() (client.Me, error) { return client.Me{Node: "shelter"}, nil }
+
+func (o overtaken) Inbox(after string, _ int) ([]mail.Message, string, error) {
+	for _, m := range []mail.Message{{ID: "1", From: "neighbour"}, {ID: "2", From: "shelter"}} {
+		if !strings.Contains(after, m.ID) && (m.ID == "2" || !o.withheld) {
+			return []mail.Message{m}, after + m.ID, nil
+		}
+	}
+	return nil, after, nil
+}
+
+func TestALetterThatOvertookAnotherHasOneIdAndHidesNothing(t *testing.T) {
+	poll := func(withheld bool, since string) (ids []string) { // each after a restart
+		r := httptest.NewRequestWithContext(context.WithValue(t.Context(), deskKey{}, overtaken{newFake(), withheld}), "GET", "/mail/json", nil)
+		r.ParseForm()
+		inbox, err := new(server).mailTopic(r)
+		sub := subscription{given: new(bookmarks), topics: [2]*topic{1: inbox}, once: true}
+		if err != nil || sub.beginAt(since) != nil {
+			t.Fatal(err)
+		}
+		sub.flow(t.Context(), func(n forward.Notification) error { ids = append(ids, n.ID); return nil })
+		return ids
+	}
+	early, all := poll(true, "all"), poll(false, "all")
+	if len(early) != 1 || len(all) != 2 || early[0] != all[1] || !slices.Contains(poll(false, early[0]), all[0]) {
+		t.Errorf("a phone gets %v, then %v, and a poll for all gets %v", early, poll(false, early[0]), all)
 	}
 }
 
