@@ -27,6 +27,16 @@ func (n *Node) Barred(name identity.Name) Bar {
 	return ""
 }
 
+// conflicts has the node's own name also after a notice that keeps its keys, as the folder that lacks them can issue.
+// That settles nothing for this node, whose mail is of an earlier generation.
+func (n *Node) conflicts() []identity.Name {
+	names, own := n.post.Conflicts(), n.self.Certificate
+	if n.self.Notices.Generation(own.Name) > n.self.Generation && !n.self.Notices.Overrule(own) {
+		names = append(names, own.Name)
+	}
+	return names
+}
+
 // A BarredError ends a trace to such a name.
 type BarredError struct {
 	Name identity.Name

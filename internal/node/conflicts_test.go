@@ -1,6 +1,9 @@
 package node_test
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +40,46 @@ func namesakesApart(t *testing.T, options sim.Options, nodes int) (net *sim.Netw
 		if !net.RunUntil(time.Minute, func() bool { return warnedOf(net, "n0", "n0", other) }) {
 			t.Fatal("the homes are not warned")
 		}
+	}
+}
+
+func TestNeitherOfTwoHomesWithOneNameGetsAStrangersMail(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			const side = 6
+			other, dice := nth(side*side-1), rand.New(rand.NewPCG(seed, 1))
+			net := withNamesake(t, sim.Options{Seed: seed, Groups: 1 << (seed % 3)}, "n0", other, grid(side)...)
+			if !net.RunUntil(time.Minute, func() bool { return warnedOf(net, "n0", "n0", other) }) {
+				t.Fatal("the homes are not warned")
+			}
+			net.Run(5 * time.Second)
+			sender := nth(2*side + dice.IntN(2*side))
+			if warnedOf(net, "n0", sender) {
+				t.Error("a node is warned that has nothing to do with the name")
+			}
+			net.Send(sender, offer("n0", 10))
+			net.Send(other, offer(nth(2), 10))
+			net.Run(time.Minute)
+			if got := len(net.Inbox("n0")) + len(net.Inbox(other)) + len(net.Inbox(nth(2))); got > 0 || !warnedOf(net, "n0", sender) {
+				t.Fatalf("%d letters have arrived, and the sender's status has %v", got, net.Node(sender).Status().Conflicts)
+			}
+			if _, err := tryTrace(net, sender, "n0"); !errors.Is(err, node.BarredError{Name: "n0", Bar: node.Conflict}) {
+				t.Errorf("a trace gives %v", err)
+			}
+
+			net.Kill("n0")
+			net.Replace("n0")
+			net.Start("n0")
+			net.Run(2 * time.Minute)
+			if len(net.Inbox("n0")) != 1 || len(net.Inbox(other)) != 0 {
+				t.Errorf("after a replacement the homes have %d and %d letters", len(net.Inbox("n0")), len(net.Inbox(other)))
+			}
+			for _, name := range net.Names() {
+				if name != other && warnedOf(net, "n0", name) {
+					t.Errorf("%s is still warned", name)
+				}
+			}
+		})
 	}
 }
 

@@ -12,7 +12,7 @@ func (n *Node) Status() Status {
 		Name:           n.self.Certificate.Name,
 		Friends:        n.friendStatus(),
 		Mail:           n.mail.Status(n.advancedAt),
-		Conflicts:      n.post.Conflicts(),
+		Conflicts:      n.conflicts(),
 		Landmark:       r.Landmark != 0,
 		Landmarks:      n.directory.Landmarks(),
 		LandmarkDigest: n.directory.Digest(),

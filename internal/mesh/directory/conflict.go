@@ -12,7 +12,7 @@ import (
 
 // Two homes that hold one name both register it, so the books of its group get both records and find the conflict.
 // Gossip spreads it from there, but stops at a node of 0c78beb7. So an answer about such a name carries the conflict
-// in place of a record, and each anchor tells its own member. An asker on 0c78beb7 skips that, and so learns neither key.
+// in place of a record, and the nodes around each home tell it. An asker on 0c78beb7 skips that, and so learns neither key.
 
 // mostUnchecked bounds the names that wait for a cross-check.
 const mostUnchecked = 64
@@ -45,11 +45,28 @@ func (v *view) hearConflict(m message) (_ message, ok bool) {
 	return m, true
 }
 
-// warn tells a member of a conflict over its name, once for each time that it has shown its record.
-func (r *roll) warn(now time.Duration, id wire.ID, m *member) {
-	if c, open := r.self.Notices.Conflict(id); open && !m.warned {
-		m.warned = true
-		r.send(now, relay.Address{ID: id}, message{verb: verbConflict, subject: id, body: c.Append(nil)})
+// A warner tells the homes of their conflicts.
+type warner struct {
+	told   map[wire.ID]bool
+	nextAt time.Duration
+}
+
+// warnHomes tells each name once, when its field reaches here. The fields of the two homes are one, and lead to the nearer, so it
+// takes the nodes around both. Only landmarks do so over a thin or loaded way. It sets no timer.
+func (d *Directory) warnHomes(now time.Duration) {
+	w := &d.warner
+	if d.self.Notices.OpenConflicts() == 0 || now < w.nextAt {
+		return
+	}
+	if w.nextAt = now + rollGap; w.told == nil {
+		w.told = map[wire.ID]bool{}
+	}
+	for _, c := range d.self.Notices.Conflicts(0) {
+		id := c.Name().ID()
+		if !w.told[id] && id != d.id && d.serves(id) && (d.book != nil || d.relay.Fields.Limit(id) == field.Limit{}) {
+			w.told[id] = true
+			d.send(now, relay.Address{ID: id}, message{verb: verbConflict, subject: id, body: c.Append(nil)})
+		}
 	}
 }
 
