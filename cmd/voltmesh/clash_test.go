@@ -21,11 +21,36 @@ func backUp(authority place) place {
 	return backup
 }
 
+// unchecked is how announce fails at a node with no link, once it has stored a notice and put it in force.
+const unchecked = "is stored and in force at this node, but could not be checked"
+
+// Some keys that a restored authority has forgotten outrank its revocation. Announce must never take that for a success.
+func TestARevocationThatForgottenKeysOverruleIsNeverAnnouncedAsDone(t *testing.T) {
+	t.Parallel()
+	authority, hub := hubAndClinic(t)
+	far := enroll(authority, "far")
+	befriend(hub, far)
+	backup := backUp(authority)
+	authority.do("network", "revoke", "clinic", "--generation", "1", "--after", "9000000000000000")
+	hub.refuses(unchecked, "announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
+	revocation := backup.do("network", "revoke", "clinic")
+	far.refuses(unchecked, "announce", revocation)
+	far.start()
+	far.refuses(unchecked, "announce", revocation)
+	hub.start()
+	const remedy = "network revoke clinic --generation 2"
+	eventually(t, "the remedy", func() bool {
+		_, said, err := far.try("", "announce", revocation)
+		return err != nil && strings.Contains(said, remedy)
+	})
+	far.do("announce", backup.do(strings.Fields(remedy+" --after 9100000000000000")...))
+}
+
 func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
 	t.Parallel()
 	authority, hub := hubAndClinic(t)
 	backup := backUp(authority)
-	hub.do("announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
+	hub.refuses(unchecked, "announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
 
 	// The authority has gone back to its backup, and replaces the name again.
 	clinic := replaceClinic(backup, hub)
@@ -58,7 +83,7 @@ func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
 	var history string
 	for range 3 {
 		history += authority.do("network", "revoke", "clinic") + "\n" + authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")) + "\n"
-		hub.do("announce", history)
+		hub.refuses(unchecked, "announce", history)
 	}
 	const remedy = "network revoke clinic --generation 3"
 	hub.refuses(remedy, "announce", backup.do("network", "revoke", "clinic"))
@@ -69,7 +94,7 @@ func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
 	eventually(t, "the clinic to be told", func() bool { status, _, _ := refused.try("", "status"); return strings.Contains(status, remedy) })
 	refused.kill()
 
-	hub.do("announce", backup.do(strings.Fields(remedy)...))
+	hub.refuses(unchecked, "announce", backup.do(strings.Fields(remedy)...))
 	hub.log.awaits(t, "has revoked clinic")
 	replaceClinic(backup, hub).start()
 	hub.log.awaits(t, "the link to clinic is up")
@@ -80,7 +105,7 @@ func TestARestoredAuthoritysRevocationOutlastsTheKeysThatItForgot(t *testing.T) 
 	authority, hub := hubAndClinic(t)
 	backup := backUp(authority)
 	stolen := authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic"))
-	hub.do("announce", backup.do("network", "revoke", "clinic"))
+	hub.refuses(unchecked, "announce", backup.do("network", "revoke", "clinic"))
 	if _, _, err := hub.try("", "announce", stolen); err == nil {
 		t.Error("keys from before the revocation have the name")
 	}
@@ -91,13 +116,13 @@ func TestARepeatedRevocationShutsOutForgottenKeysOnceItsNodeIsLinked(t *testing.
 	authority, hub := hubAndClinic(t)
 	far := enroll(authority, "far")
 	befriend(hub, far)
-	far.do("announce", authority.do("network", "revoke", "clinic"))
+	far.refuses(unchecked, "announce", authority.do("network", "revoke", "clinic"))
 	backup := backUp(authority)
 	hub.start()
 	replaceClinic(authority, hub).start()
 	hub.log.awaits(t, "the link to clinic is up")
 
-	far.do("announce", backup.do("network", "revoke", "clinic"))
+	far.refuses(unchecked, "announce", backup.do("network", "revoke", "clinic"))
 	far.start()
 	hub.log.awaits(t, "has revoked clinic")
 }
@@ -109,11 +134,11 @@ func TestAnAuthorityOverrulesWhatItIssuedWithAClockThatWasAhead(t *testing.T) {
 	replace := func() string {
 		return backup.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic"))
 	}
-	hub.do("announce", authority.do("network", "revoke", "clinic", "--after", "9000000000000000"))
+	hub.refuses(unchecked, "announce", authority.do("network", "revoke", "clinic", "--after", "9000000000000000"))
 	const remedy = "network revoke clinic --generation 1 --after 9000000000000001"
 	hub.refuses(remedy, "announce", replace())
 	backup.do(strings.Fields(remedy)...)
-	hub.do("announce", replace())
+	hub.refuses(unchecked, "announce", replace())
 }
 
 func TestARevocationShutsOutForgottenKeysThatAreDatedAfterIt(t *testing.T) {
@@ -124,7 +149,7 @@ func TestARevocationShutsOutForgottenKeysThatAreDatedAfterIt(t *testing.T) {
 	backup := backUp(authority)
 	authority.do("network", "revoke", "clinic")
 	hub.start()
-	far.do("announce", backup.do("network", "revoke", "clinic")) // as if later, with a clock that is behind
+	far.refuses(unchecked, "announce", backup.do("network", "revoke", "clinic")) // as if later, with a clock that is behind
 	thief := replaceClinic(authority, hub)
 	thief.start()
 	hub.log.awaits(t, "the link to clinic is up")

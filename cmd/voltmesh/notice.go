@@ -2,12 +2,15 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
@@ -64,8 +67,31 @@ func announceCommand() *cobra.Command {
 		for _, permit := range all.Permits {
 			err = errors.Join(err, announcePermit(dir, permit))
 		}
-		return errors.Join(err, tellNode(cmd.Context(), dir))
+		if err = errors.Join(err, tellNode(cmd.Context(), dir)); err == nil && len(all.Notices) > 0 && !isLinked(cmd.Context(), dir) {
+			return errUnchecked
+		}
+		return err
 	})
+}
+
+// Only the notices that a node has heard can show that a restored authority has forgotten keys which overrule a new one.
+var errUnchecked = errors.New("the notice is stored and in force at this node, but could not be checked, as no friend is connected. " +
+	"If the authority was ever restored from a backup, keys that it has forgotten may overrule it: announce it again at a node that is connected")
+
+// isLinked comes after the notices are in force, so that keys which they shut out do not count.
+func isLinked(ctx context.Context, dir string) bool {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if !folder.Running(dir) {
+		return false
+	}
+	c, err := openClient(dir)
+	if err != nil {
+		return false
+	}
+	status, err := c.Status(ctx)
+	return err == nil && slices.ContainsFunc(status.Friends, func(f client.FriendStatus) bool { return f.Up })
 }
 
 func checkSigned(all identity.Announcement, network identity.Network) error {

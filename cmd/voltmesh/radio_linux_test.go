@@ -158,7 +158,7 @@ func TestARadioIsHeardThoughNothingIsSentOnIt(t *testing.T) {
 	authority, c := newAuthority(t), &channel{t: t, bitPerS: 38400, mtu: 200}
 	hub := enroll(authority, "hub")
 	c.befriend(hub, enroll(authority, "clinic"))
-	hub.do("announce", authority.do("network", "revoke", "clinic"))
+	hub.refuses(unchecked, "announce", authority.do("network", "revoke", "clinic"))
 	clinic := replaceClinic(authority, hub)
 	c.add(clinic, hub)
 	for _, m := range []*member{hub, clinic} {

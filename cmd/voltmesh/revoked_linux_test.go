@@ -226,7 +226,7 @@ func TestRevocationsAreSavedOnAFullDisk(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(r.dir, "other.log"), make([]byte, 32<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatal(err)
 	}
-	r.do("announce", r.authority.do("network", "revoke", "thief"), r.authority.do("network", "allow", "home", "--none"))
+	r.refuses(unchecked, "announce", r.authority.do("network", "revoke", "thief"), r.authority.do("network", "allow", "home", "--none"))
 	r.do("token", "revoke", "phone")
 	check(t, os.Remove(filepath.Join(r.dir, "other.log")))
 	r.revoked = r.revoked[:1]

@@ -69,7 +69,7 @@ func TestStolenNodeIsReplacedAndThenRevoked(t *testing.T) {
 		t.Error(names)
 	}
 	far.kill()
-	far.do("announce", notice)
+	far.refuses(unchecked, "announce", notice)
 	far.start()
 	alone(home)
 	eventually(t, "the notice to be saved", func() bool {

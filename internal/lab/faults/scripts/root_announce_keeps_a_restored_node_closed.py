@@ -9,7 +9,7 @@ import os
 from handrig import VOLTMESH, befriend, private_namespaces, tmp, until, verdict
 
 private_namespaces()
-from operator_rig import CONTROL, Host, authority, boot
+from operator_rig import CONTROL, Host, authority, boot, need
 
 clinic, harbor, stolen = Host("clinic"), Host("harbor"), Host("stolen")
 befriend(clinic, harbor)
@@ -21,7 +21,8 @@ clinic.dir.mkdir()
 os.chown(clinic.dir, 65534, 65534)
 clinic.cli("restore", backup)
 if not CONTROL:
-    clinic.cli("announce", authority("revoke", stolen.name))
+    code, said = clinic.attempt("announce", authority("revoke", stolen.name))
+    need(code == 1 and "is stored and in force" in said, said)
 clinic.program = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", VOLTMESH]
 clinic.start()
 took = until(30, clinic.is_open)
