@@ -9,11 +9,12 @@ import (
 
 // A Bulletin is a warning to the whole network, from a name that the authority allows to send one.
 type Bulletin struct {
-	ID    string  `json:"id"`
-	From  string  `json:"from"`
-	Body  []byte  `json:"body"`
-	AgeS  float64 `json:"age_s"`
-	LeftS float64 `json:"left_s"` // until it ends, unless it is replaced or withdrawn first
+	ID    string   `json:"id"`
+	From  string   `json:"from"`
+	Body  []byte   `json:"body"`
+	AgeS  float64  `json:"age_s"`
+	AgeIs Accuracy `json:"age_is,omitempty"`
+	LeftS float64  `json:"left_s"` // until it ends, unless it is replaced or withdrawn first
 }
 
 // A BulletinPage has the bulletins in force that a cursor had not passed.

@@ -85,7 +85,7 @@ func (page bulletinPage) write(w io.Writer) {
 	io.WriteString(w, `{"bulletins":[`)
 	comma := ""
 	for _, b := range page.Bulletins {
-		one, _ := json.Marshal(client.Bulletin{ID: b.ID, From: string(b.From), Body: b.Body, AgeS: b.Age.Seconds(), LeftS: b.Left.Seconds()})
+		one, _ := json.Marshal(client.Bulletin{ID: b.ID, From: string(b.From), Body: b.Body, AgeS: b.Age.Seconds(), AgeIs: client.Accuracy(b.AgeIs.String()), LeftS: b.Left.Seconds()})
 		if _, err := fmt.Fprintf(w, "%s%s", comma, one); err != nil {
 			return
 		}

@@ -30,7 +30,7 @@ func OfMessage(m client.Message) Item {
 
 // OfBulletin makes an item, which is urgent.
 func OfBulletin(b bulletin.Bulletin) Item {
-	item := OfMessage(client.Message{ID: b.ID, From: string(b.From), Body: b.Body, Urgent: true, AgeS: b.Age.Seconds()})
+	item := OfMessage(client.Message{ID: b.ID, From: string(b.From), Body: b.Body, Urgent: true, AgeS: b.Age.Seconds(), AgeIs: client.Accuracy(b.AgeIs.String())})
 	item.Kind, item.Text = "bulletin", strings.ToValidUTF8(string(b.Body), "\uFFFD") // one wrong byte must not hide a warning
 	return item
 }

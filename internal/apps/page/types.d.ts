@@ -10,6 +10,7 @@ export interface Entry {
   urgent?: boolean;
   unread?: boolean;
   delay_s?: number;
+  age_is?: Accuracy;
   recovered?: boolean;
   type?: string;
   reply_to?: string;
@@ -72,11 +73,15 @@ export interface Me {
   person?: { name: string; id: string; unread: number; inbox_used: number; pending: number; unconfirmed: number; oldest_s: number };
 }
 
+/** It is absent if an age is right. */
+export type Accuracy = "at_least" | "estimated";
+
 export interface Waiting {
   id: string;
   to: string;
   state: string;
   age_s: number;
+  age_is?: Accuracy;
   left_s?: number;
   never_left?: boolean;
   waiting_for: string;
@@ -127,6 +132,7 @@ export interface Bulletin {
   from: string;
   body: string;
   age_s: number;
+  age_is?: Accuracy;
   left_s: number;
 }
 

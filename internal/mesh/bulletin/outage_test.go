@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // blackout has a chain of an office, a router and a home start again at those times of day.
@@ -127,19 +127,59 @@ func TestARepeatThatNoDiskKnowsOfCountsFromItselfUntilAFriendIsHeard(t *testing.
 	expect(t, home, time.Hour)
 }
 
-func TestARepeatAfterALostDiskHasTheFirstCallsAge(t *testing.T) {
-	knownissue.Expect(t, "A repeated bulletin can seem younger than it is")
+// hasAge checks the one bulletin of a board.
+func hasAge(t *testing.T, b *Board, now, want time.Duration, as wire.Accuracy) {
+	t.Helper()
+	if page, _ := b.Read(now, ""); len(page.Bulletins) != 1 || (page.Bulletins[0].Age-want).Abs() > leastGuess || page.Bulletins[0].AgeIs != as {
+		t.Errorf("got %+v, want %s as %q", page.Bulletins, want, as)
+	}
+}
+
+func TestARepeatAfterALostDiskSaysThatItMayBeOlderUntilTheFirstIsBack(t *testing.T) {
+	const later = 30 * time.Minute
 	offer := Offer{Body: []byte("leave"), Lifetime: time.Hour, Key: "k"}
-	sender, restarted, home := office(t, "office"), office(t, "office"), board("home")
+	sender, restarted, home, farm := office(t, "office"), office(t, "office"), board("home"), board("farm")
+	meet(t, 0, sender, home)
 	send(t, sender, 0, offer)
 	meet(t, 0, sender, home)
-	const later = 30 * time.Minute
-	restarted.Send(later, noon.Add(later), offer) // it may refuse
-	first, _ := home.Read(later, "")
-	repeat, _ := restarted.Read(later, "")
-	if len(first.Bulletins) > 0 && len(repeat.Bulletins) > 0 && repeat.Bulletins[0].Age < later-time.Minute {
-		t.Errorf("one bulletin has the ages %s and %s", first.Bulletins[0].Age, repeat.Bulletins[0].Age)
+	restarted.Friends = func() int { return 2 }
+	meet(t, later, restarted, farm) // one friend cannot show that there was no first call
+	send(t, restarted, later, offer)
+	meet(t, later, restarted, farm)
+	hasAge(t, home, later, later, wire.Exact)
+	hasAge(t, restarted, later, 0, wire.AtLeast)
+	hasAge(t, farm, later, 0, wire.AtLeast)
+	meet(t, later, restarted, home)
+	meet(t, later, restarted, farm)
+	hasAge(t, restarted, later, later, wire.Exact)
+	hasAge(t, farm, later, later, wire.Exact)
+}
+
+func TestAnAgeAcrossARestartSaysWhatItRestsOnUntilAFriendHasCountedIt(t *testing.T) {
+	for wall, want := range map[time.Time]wire.Accuracy{noon.Add(time.Minute): wire.Estimated, time.Unix(0, 0): wire.AtLeast} {
+		sender, home, restarted := office(t, "office"), board("home"), board("home")
+		send(t, sender, 0, hour("leave"))
+		meet(t, 0, sender, home)
+		restarted.Load(time.Minute, wall, home.Save(0, noon))
+		hasAge(t, restarted, time.Minute, max(0, wall.Sub(noon)), want)
+		meet(t, time.Minute, sender, restarted)
+		hasAge(t, restarted, time.Minute, time.Minute, wire.Exact)
 	}
+}
+
+func TestAnAgeThatCrossedALinkOfSecondsIsAnEstimateFromThereOn(t *testing.T) {
+	const way = 3 * time.Second
+	sender, mast, home := office(t, "office"), board("mast"), board("home")
+	send(t, sender, 0, hour("leave"))
+	s := sender.own()
+	if err := mast.Permit(0, s.permit); err != nil {
+		t.Fatal(err)
+	}
+	s.known = 1
+	message, _ := s.nextBulletin(0, 0, true, s.lastNumber())
+	mast.Hear(way, way, 0, wire.NewReader(message))
+	meet(t, way, mast, home)
+	hasAge(t, home, way, way, wire.Estimated)
 }
 
 func TestOnlyItsLenderCorrectsAGuessThatHasEndedABulletin(t *testing.T) {

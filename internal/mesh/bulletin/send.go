@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -69,8 +70,8 @@ func (b *Board) Withdraw(now time.Duration, wall time.Time, id string) error {
 // before it had saved a bulletin which others have would give a repeat of the call a later start.
 func (b *Board) Withhold() (release func()) {
 	var last uint64
-	if s := b.own(); s != nil && len(s.entries) > 0 {
-		last = s.entries[len(s.entries)-1].number
+	if s := b.own(); s != nil {
+		last = s.lastNumber()
 	}
 	b.withheld = append(b.withheld, last)
 	return func() {
@@ -106,7 +107,7 @@ func (b *Board) MayLackOwn() bool {
 	if s == nil || len(s.entries) == 0 {
 		return s != nil && (s.known == 0 || s.highest > 0)
 	}
-	return s.known != 0 && s.entries[len(s.entries)-1].number < s.highest
+	return s.known != 0 && s.lastNumber() < s.highest
 }
 
 // own is this node as a sender, or nil if it may not send.
@@ -159,7 +160,25 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 		}
 	}
 	news.signature = b.self.Keys.Sign(signingPurpose, news.claimUnder(s.permit))
-	return b.add(now, s, news, age{sure: true}).id(), nil
+	return b.add(now, s, news, age{sure: o.Key == "" || o.Replaces != "" || b.hasAllOwn(s)}).id(), nil
+}
+
+// hasAllOwn reports whether every friend has shown that it holds no bulletin of this node's which the board lacks. Until then
+// a call with a key may repeat one that was lost with a disk or never saved, and whose age counts.
+func (b *Board) hasAllOwn(s *sender) bool {
+	friends := 1
+	if b.Friends != nil {
+		friends = b.Friends()
+	}
+	return bits.OnesCount64(uint64(s.compared|s.known)) >= friends && s.highest <= s.lastNumber()
+}
+
+// lastNumber is 0 if it has no bulletin.
+func (s *sender) lastNumber() uint64 {
+	if len(s.entries) == 0 {
+		return 0
+	}
+	return s.entries[len(s.entries)-1].number
 }
 
 func hash(b []byte) uint64 {

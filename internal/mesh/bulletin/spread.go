@@ -35,6 +35,7 @@ func (s *sessions) wakeAll() {
 // A comparison is what a node knows of its friends, for one sender.
 type comparison struct {
 	known    slots // the entries say what these are owed
+	compared slots // were known in an earlier session
 	asked    slots
 	owesList slots
 	highest  uint64 // number on a friend's list
@@ -235,6 +236,7 @@ func (b *Board) Closed(slot int) {
 	b.heard.set(slot, false)
 	b.busy.set(slot, false)
 	for _, s := range b.senders {
+		s.compared |= s.known
 		s.known.set(slot, false)
 		s.asked.set(slot, false)
 		s.owesList.set(slot, false)

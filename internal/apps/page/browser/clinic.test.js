@@ -125,6 +125,24 @@ test("signing in again makes nothing unread, and late mail says how late it is",
   await other.context().close();
 });
 
+test("a time that may be wrong says so", async () => {
+  for (const [age_is, ...words] of [
+    ["at_least", "or earlier", "Came at least 3 hours late"],
+    ["estimated", /about \d/, "Came about 3 hours late"],
+  ]) {
+    const other = await open("clinic", phone);
+    await other.route("**/v1/conversations?after=&*", async (route) => {
+      const json = await (await route.fetch()).json();
+      Object.assign(json.entries[0], { delay_s: 3 * 3600, age_is });
+      await route.fulfill({ json });
+    });
+    await other.reload();
+    await writeTo(other, "home-1");
+    await see(other, ".bubble", "pharmacy", ...words);
+    await other.context().close();
+  }
+});
+
 test("a draft survives a reload, and nothing of it carries over", async () => {
   const [text, urgent] = [page.getByLabel("Message", { exact: true }), page.getByLabel("Urgent", { exact: true })];
   const form = async () => [await text.inputValue(), await urgent.isChecked(), await page.getByLabel("Keep trying for").inputValue()];

@@ -6,7 +6,7 @@ import { call, Refusal, sleep, thisNode } from "./api.js";
 import { attempt, button, count, find, make, onSubmit, part, update } from "./dom.js";
 import { newKey } from "./drafts.js";
 import { awaitTurn, takeTurn } from "./turns.js";
-import { bodyOf, previewOf, textOf, timeOf } from "./words.js";
+import { bodyOf, previewOf, sentAt, textOf, timeOf } from "./words.js";
 
 const wait = 25;
 const shortWait = 2;
@@ -44,7 +44,7 @@ function banner(bulletin) {
   return make(
     "article",
     { class: read ? "read" : "" },
-    make("b", {}, read ? `${from}:` : `Bulletin from ${from}, ${timeOf(at)}. In force until ${timeOf(until)}.`),
+    make("b", {}, read ? `${from}:` : `Bulletin from ${from}, ${sentAt(at, bulletin.age_is)}. In force until ${timeOf(until)}.`),
     make("p", { dir: "auto" }, (read ? previewOf : bodyOf)(bulletin, most)),
     button(read ? "Show" : "I have read it", id, () => mark(id, !read)),
   );

@@ -15,7 +15,7 @@ import { breakable, startOf } from "./long.js";
 import { outbox, outboxIsWhole } from "./outbox.js";
 import { attachment, isFile, isPhoto, shrink } from "./photos.js";
 import { readSoFar, watchReading, whollyInView } from "./reading.js";
-import { bodyOf, describe, describeDraft, previewOf, span, textOf, timeOf } from "./words.js";
+import { ageOf, bodyOf, describe, describeDraft, previewOf, sentAt, textOf, timeOf } from "./words.js";
 
 const shownAtOnce = 100;
 /** Mail that took this long says so, as it does in "voltmesh inbox". */
@@ -152,8 +152,10 @@ function sentBubble(message, whole) {
 
 /** @param {Entry} message */
 function receivedBubble(message) {
-  const { id, at, delay_s: delay = 0 } = message;
-  const item = bubble(false, contentOf(message), timeOf(at), delay >= lateSeconds ? ["wait", `Came ${span(delay)} late`, ""] : undefined);
+  const { id, at, delay_s: delay = 0, age_is } = message;
+  /** @type {State | undefined} */
+  const late = delay >= lateSeconds ? ["wait", `Came ${ageOf(delay, age_is)} late`, ""] : undefined;
+  const item = bubble(false, contentOf(message), sentAt(at, age_is), late);
   if (message.body && !textOf(message) && !isPhoto(message)) item.append(make("p", {}, attachment(message)));
   if (message.person && !isPerson())
     item.append(make("p", { class: "quiet" }, `It is for ${message.person}, whom this node did not have.`));

@@ -1,6 +1,6 @@
 // What the page says of messages: their text, their times and their states.
 
-/** @import { Entry } from "../types.js" */
+/** @import { Accuracy, Entry } from "../types.js" */
 /** @import { Draft } from "./drafts.js" */
 import { count, make } from "./dom.js";
 import { isFile, isPhoto } from "./photos.js";
@@ -16,6 +16,22 @@ export function timeOf(time) {
   const at = new Date(time);
   return (at.toDateString() === new Date().toDateString() ? clock : calendar).format(at);
 }
+
+/**
+ * Gives a time that was worked out from an age, and says so if that may be wrong.
+ * @param {string | undefined} time
+ * @param {Accuracy} [accuracy]
+ */
+export function sentAt(time, accuracy) {
+  if (!time || !accuracy) return timeOf(time);
+  return accuracy === "at_least" ? `${timeOf(time)} or earlier` : `about ${timeOf(time)}`;
+}
+
+/**
+ * @param {number} seconds
+ * @param {Accuracy} [accuracy]
+ */
+export const ageOf = (seconds, accuracy) => (accuracy ? (accuracy === "at_least" ? "at least " : "about ") : "") + span(seconds);
 
 /** @param {number} seconds */
 export function span(seconds) {
