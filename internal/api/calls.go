@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/lists"
@@ -45,8 +46,10 @@ func readTerms(r *http.Request) (offer mail.Offer, err error) {
 	if r.Form.Has("ask") {
 		offer.Ask = lists.ParseChoices(r.Form.Get("ask"))
 	}
-	if err := offer.Fields.Check(); err != nil {
+	if err := offer.Fields.Check(); err != nil && strings.ContainsAny(r.URL.RawQuery, "+;") {
 		return offer, badRequest("%v (a query has %%2B for +, and %%3B for ;)", err)
+	} else if err != nil {
+		return offer, badRequest("%v", err)
 	}
 	if offer.Couriers, err = wishParameter(r); err != nil {
 		return offer, err

@@ -43,6 +43,9 @@ test("Enter among the choices sends nothing, and a choice cannot be given twice"
   await choices.fill("Safe, safe");
   await press(clinic, "Alert them");
   await see(clinic, "#alert output", "given twice");
+  await choices.fill(`Safe, ${"help ".repeat(20)}`);
+  await press(clinic, "Alert them");
+  await see(clinic, "#alert output", /no space around it\.$/);
   assert.deepEqual((await ask("clinic", "GET", "alerts")).alerts, []);
   await choices.fill("Safe, Need help");
   await press(clinic, "Alert them");
