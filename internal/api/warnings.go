@@ -14,7 +14,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing"}
+var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing", "person_lost"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -66,6 +66,10 @@ func (s Status) Warnings() []client.Warning {
 	if len(m.MuteFriends) > 0 {
 		warn("friend_silent", "these friends are connected, but say nothing of this node's copies: "+strings.Join(convert(m.MuteFriends, nameJSON), ", ")+
 			"; failed mail to this node stays unconfirmed until you mend their disks or remove them; if all mail waits, restart them")
+	}
+	if len(s.LostPeople) > 0 {
+		warn("person_lost", "mail has come back for people whom this node no longer lists, and waits as "+strings.Join(s.LostPeople, ", ")+
+			`: see whose it is with "voltmesh inbox --person NAME" and give her a link with "voltmesh person renew NAME"; once she has read it, run "voltmesh person remove NAME"`)
 	}
 	if len(s.Unserved) > 0 {
 		warn("not_listening", "the node does not listen as these settings say: "+strings.Join(s.Unserved, ", "))

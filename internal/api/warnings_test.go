@@ -31,6 +31,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"friend_silent":     {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},
 		"forward_failing":   {Unforwarded: []string{"phone"}},
 		"folder_failing":    {Unsound: []string{"reading the tokens"}},
+		"person_lost":       {LostPeople: []string{"lost-3f09c2a1b7"}},
 		"not_listening":     {Unserved: []string{"wifi"}},
 		"one_copy":          {Node: node.Status{Mail: mail.Status{Pending: 1}}},
 	}
