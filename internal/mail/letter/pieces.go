@@ -13,6 +13,8 @@ const (
 	// A sender begins a letter only while those that it has begun, and has no verdict on, cost less than Window.
 	// A destination holds that much for it, and the letter that passes it.
 	Window = 512 << 10
+	// A report of [Room] for a person is good for letters until they have cost this much, however full her node is.
+	RoomBytes = 32 << 10
 )
 
 // Cost is about the memory that a destination needs to hold a letter of that size.
