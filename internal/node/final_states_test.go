@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/knownissue"
 )
@@ -33,13 +34,11 @@ func TestDeliveredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.
 }
 
 func TestDeliveredOutlastsALostDiskIfItsFriendFailsAtThatWrite(t *testing.T) {
-	knownissue.Expect(t, "Delivered or expired can be taken back")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.keepsStateThoughH1FailsNow(w.leaves("m1")[0])
 }
 
 func TestExpiredOutlastsALostDiskIfItsFriendFailsAtThatWrite(t *testing.T) {
-	knownissue.Expect(t, "Delivered or expired can be taken back")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.Kill("clinic")
 	id := w.accept(due("clinic", "m1", resumption)).ID
@@ -95,4 +94,65 @@ func TestLimitLostPlaceALetterOfAnEarlierBootGetsNoNewNumber(t *testing.T) {
 		w.become(resumption, "delivered", w.write(0, "m3")...)
 		w.reads(resumption, "m1", "m3")
 	})
+}
+
+// withheld has the clinic take a letter just as home's only friend stops storing anything.
+func withheld(t *testing.T, fault string, deadline time.Duration) (w *towns, id string, mend func()) {
+	w = twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	id = w.accept(due("clinic", "m1", deadline)).ID
+	w.Start("clinic")
+	w.within(resumption, "the letter to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread > 0 })
+	w.SetDiskFailing("h1", true)
+	w.Run(time.Second)
+	mend = func() { w.SetDiskFailing("h1", false) }
+	if fault == "goes off" {
+		w.Kill("h1")
+		mend = func() { w.SetDiskFailing("h1", false); w.Start("h1") }
+	}
+	w.Run(resumption)
+	w.become(0, "pending", id)
+	return w, id, mend
+}
+
+func TestALetterWhoseOutcomeHasNoCopyFailsOnTimeAndIsThenDelivered(t *testing.T) {
+	for _, fault := range []string{"fails", "goes off"} {
+		t.Run("the friend "+fault, func(t *testing.T) {
+			bothWays(t, "cancelled", func(t *testing.T, cancelled bool) {
+				w, id, mend := withheld(t, fault, 2*time.Minute)
+				if w.become(0, "delivered", w.accept(labelled("home", "to itself", 0)).ID); cancelled {
+					w.cancels(id)
+				}
+				w.become(2*time.Minute-resumption, "unconfirmed", id)
+				mend()
+				w.become(resumption, "delivered", id)
+			})
+		})
+	}
+}
+
+func TestDeliveredIsShownAfterAPowerCutWithNoFriendInReach(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	id := w.write(0, "m1")[0]
+	w.become(resumption, "delivered", id)
+	w.Run(2 * time.Second)
+	w.each(w.CutPower, "h1", "home")
+	w.Start("home")
+	w.become(resumption, "delivered", id)
+}
+
+func TestExpiredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
+	knownissue.Expect(t, "Delivered or expired can be taken back")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	id := w.write(0, "m1")[0]
+	w.cancels(id)
+	w.leaveOnlyMarks("h1")
+	w.Start("clinic")
+	w.Run(resumption)
+	before := w.state(id)
+	w.Kill("clinic")
+	w.lose("home", w.Wipe)
+	w.become(0, before, id)
 }

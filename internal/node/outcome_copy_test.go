@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestALetterWithACopyIsNotDeliveredWhileNoFriendCanStoreThat(t *testing.T) {
+func TestALetterIsNotDeliveredWhileNoFriendCanStoreThat(t *testing.T) {
 	t.Parallel()
 	for deadline, meanwhile := range map[time.Duration]string{time.Hour: "pending", time.Minute: "unconfirmed"} {
 		w := twoTowns(t, 1, 1, 10_000)
@@ -13,11 +13,14 @@ func TestALetterWithACopyIsNotDeliveredWhileNoFriendCanStoreThat(t *testing.T) {
 		id := w.accept(due("clinic", "m1", deadline)).ID
 		w.SetDiskFailing("h1", true)
 		w.Start("clinic")
-		w.become(time.Minute, "delivered", w.write(0, "m2")...)
-		w.Run(time.Minute)
+		uncopied := w.write(0, "m2")[0]
+		w.reads(time.Minute, "m1", "m2")
+		w.become(0, "delivered", w.accept(labelled("home", "to itself", 0)).ID)
+		w.Run(2 * time.Minute)
 		w.become(0, meanwhile, id)
+		w.become(0, "pending", uncopied)
 		w.SetDiskFailing("h1", false)
-		w.become(resumption, "delivered", id)
+		w.become(resumption, "delivered", id, uncopied)
 		w.reads(resumption, "m1", "m2")
 	}
 }
@@ -30,7 +33,8 @@ func TestALetterWithACopyDoesNotExpireWhileNoFriendCanStoreThat(t *testing.T) {
 		w.SetDiskFailing("h1", true)
 		w.Run(2 * time.Minute)
 		w.Start("clinic")
-		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.write(0, "m2")
+		w.reads(resumption, "m2")
 		w.Run(time.Minute)
 		before := w.state(id)
 		if lost {

@@ -128,7 +128,7 @@ func (j *judge) toDeliver(r scenario.Row, toAccept bool) []need {
 // there might know better.
 func (j *judge) toSettle(r scenario.Row, arrived bool) []need {
 	from, to := &j.lives[r.From], &j.lives[r.To]
-	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.failing), j.keeper(r.To)}
+	needs := []need{j.path(r.From, r.To), clearOf(from.behind, from.failing, to.behind, to.failing), j.keeper(r.To), j.keeper(r.From)}
 	needs = append(needs, j.afterSign(r)...)
 	for _, e := range j.edges[r.To] {
 		if !arrived {

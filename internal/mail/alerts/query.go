@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -14,11 +15,11 @@ import (
 
 // askIfUp has a name's letter written once it has given any answer.
 func (s *Sender) askIfUp(now time.Duration, r recipient) {
-	s.query(now, r, r.of.number, letter.Tag{}, func(time.Duration, bool) { r.of.answered = append(r.of.answered, r) })
+	s.query(now, r, r.of.number, nil, func(time.Duration, bool) { r.of.answered = append(r.of.answered, r) })
 }
 
-func (s *Sender) query(now time.Duration, r recipient, number mark.Mark, tag letter.Tag, heard func(time.Duration, bool)) {
-	query := &outbox.Query{To: identity.Name(strings.Clone(string(r.name()))), Number: number, Tag: tag, Owed: r.owed(), Accepted: r.of.accepted, Heard: heard}
+func (s *Sender) query(now time.Duration, r recipient, number mark.Mark, bar *mail.Offer, heard func(time.Duration, bool)) {
+	query := &outbox.Query{To: identity.Name(strings.Clone(string(r.name()))), Number: number, Offer: bar, Owed: r.owed(), Accepted: r.of.accepted, Heard: heard}
 	s.takeSlot(now, r, query)
 	s.door.Ask(now, query)
 }
@@ -32,7 +33,7 @@ func (s *Sender) askForBar(now time.Duration, r recipient) {
 	if a.lastEnd = mark.Max(a.lastEnd, a.ended); a.lastEnd.Term < s.log.Term() { // a lost branch may have had higher numbers
 		a.lastEnd = s.noteAlert(now, a, kindAlertEnded, nil).Mark
 	}
-	s.query(now, r, a.lastEnd, s.door.Tag(a.offer(r.name())), func(now time.Duration, given bool) {
+	s.query(now, r, a.lastEnd, a.offer(r.name()), func(now time.Duration, given bool) {
 		if given {
 			r.set(barred, true)
 			a.hasBars = true
@@ -63,7 +64,7 @@ func (s *Sender) serveItself(now time.Duration, a *alert) bool {
 
 // expireBarred is closeAlert for the names that have given bars. It writes a note only once the last can be shown.
 func (s *Sender) expireBarred(now time.Duration, a *alert) {
-	if !a.closed.None() && !s.log.Reached(maillog.Confirmed, a.closed) {
+	if !a.closed.None() && !s.log.Reached(maillog.Kept, a.closed) {
 		return
 	}
 	var places []byte

@@ -150,7 +150,7 @@ func (s *Sender) recipientState(now time.Duration, r recipient) (outcome mail.Ou
 	verdict, settledAt := m.Outcome()
 	outcome = mail.Outcome{To: r.name(), State: mail.Unsent}
 	switch {
-	case m == nil && r.verdict != 0 && (r.is(tagged|shown) || s.log.Reached(maillog.Confirmed, a.closed)):
+	case m == nil && r.verdict != 0 && (r.is(tagged|shown) || s.log.Reached(maillog.Kept, a.closed)):
 		outcome.State, outcome.Reason = outbox.StateOf(r.verdict)
 		return outcome, nil
 	case m == nil && r.verdict != 0 && !s.log.Fresh(a.closed):

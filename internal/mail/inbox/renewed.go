@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -23,17 +24,20 @@ func readLikeness(r *wire.Reader) (l likeness) {
 	return l
 }
 
-// likenessOf is none for a letter with no hash of a key. Nor has a question one: new keys have none of the answers
-// to the first try, and cannot count any that come, so theirs must be asked again.
-func (t *ids) likenessOf(from identity.Name, e *entry) likeness {
-	trailer := e.tail().Unmarked()
-	if !trailer.HasKey() || len(trailer.Fields().Ask) > 0 {
+// likenessOf is none for no fingerprint.
+func (t *ids) likenessOf(from identity.Name, f letter.Fingerprint) likeness {
+	if f.None() {
 		return likeness{}
 	}
+	return t.hashFrom(from, f[:])
+}
+
+func (t *ids) hashFrom(from identity.Name, parts ...[]byte) likeness {
 	hash := sha256.New()
 	hash.Write(wire.AppendBytes(binary.BigEndian.AppendUint64(nil, t.salt), from))
-	hash.Write(e.body())
-	hash.Write([]byte(trailer))
+	for _, part := range parts {
+		hash.Write(part)
+	}
 	return likeness(hash.Sum(nil))
 }
 
@@ -50,12 +54,27 @@ func (t *ids) fromOlderKeys(like likeness, keys identity.Generation) int {
 // unlessRepeated returns the verdict on a whole letter that can be taken. A repeat gets no entry. It is unknown while one lost
 // disk would take the first try unread.
 func (in *Inbox) unlessRepeated(s *source, c record) *record {
-	c.likeness = in.ids.likenessOf(s.name, c.entry)
-	if i := in.ids.fromOlderKeys(c.likeness, c.number.Term.Generation()); i >= 0 {
+	body, trailer, keys := c.entry.body(), c.entry.tail(), c.number.Term.Generation()
+	c.likeness = in.ids.likenessOf(s.name, letter.FingerprintOf(body, trailer))
+	i := in.ids.fromOlderKeys(c.likeness, keys)
+	if i < 0 && keys > 0 && c.likeness.some() { // 0c78beb7 hashed the content itself
+		i = in.ids.fromOlderKeys(in.ids.hashFrom(s.name, body, []byte(trailer.Unmarked())), keys)
+	}
+	if i >= 0 {
 		c.entry = nil
 		if first := in.byKey[in.ids.Key(i)]; first != nil && in.onlyHere(first) {
 			c.refused, c.era, c.likeness = true, noEra, likeness{}
 		}
 	}
 	return &c
+}
+
+// firstTry returns the verdict that took a letter from its sender's older keys, if a question's fingerprint shows one.
+// Nothing is written for the repeat: it may not be in turn, and its body would get no entry if it still came.
+func (in *Inbox) firstTry(s *source, q question) *verdict {
+	i := in.ids.fromOlderKeys(in.ids.likenessOf(s.name, q.fingerprint), q.number.Term.Generation())
+	if i < 0 {
+		return nil
+	}
+	return in.recollect(s, q.tag, in.ids.Key(i), in.ids.Shared(i))
 }

@@ -119,6 +119,7 @@ func FuzzDatagrams(f *testing.F) {
 	f.Add(withDrafts.encode())
 	f.Add((&Request{Stamp: 1 << 63}).encode())
 	f.Add(shortAnswer().encode())
+	f.Add((&Request{Items: []Item{{Ask: Cancel, Number: longest(9), Fingerprint: Fingerprint{3}}}}).encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if q, err := ParseRequest(b); err == nil {
 			if again, err := ParseRequest(q.encode()); err != nil || !reflect.DeepEqual(again, q) {

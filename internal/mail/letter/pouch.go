@@ -61,7 +61,7 @@ func (e *Enclosed) append(b []byte, near mark.Mark) []byte {
 	if b = wire.AppendMillis(b, e.Left); e.Ask == Take {
 		b = wire.AppendBytes(binary.AppendUvarint(wire.AppendMillis(b, e.Age), uint64(e.Trailer)), e.Piece)
 	}
-	return appendFields(b, head, ticketField(fieldRefusal, e.Refusal), ticketField(fieldReceipt, e.Receipt), e.Orphan.field(e.Number.Mark))
+	return appendFields(b, head, ticketField(fieldRefusal, e.Refusal), ticketField(fieldReceipt, e.Receipt), e.Orphan.field(e.Number.Mark), e.Fingerprint.field())
 }
 
 // ParsePouch decodes one, and skips what follows it. The contents share its bytes.
@@ -88,7 +88,7 @@ func readEnclosed(r *wire.Reader, near mark.Mark) (e Enclosed) {
 		e.Size = len(e.Piece)
 	}
 	readFields(r, head, func(kind byte, value *wire.Reader) {
-		if kind == fieldRefusal || kind == fieldReceipt || kind == fieldOrphan {
+		if kind == fieldRefusal || kind == fieldReceipt || kind == fieldOrphan || kind == fieldFingerprint {
 			e.readField(kind, value)
 		}
 	})

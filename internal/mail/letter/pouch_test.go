@@ -38,7 +38,7 @@ func TestTheLargestPouchFitsAndIsReadAsItWasWritten(t *testing.T) {
 func FuzzParsePouch(f *testing.F) {
 	p := largestPouch(2, 10)
 	f.Add(p.Append(nil))
-	p.Letters[0].Ask = Cancel
+	p.Letters[0].Ask, p.Letters[0].Fingerprint = Cancel, Fingerprint{3}
 	f.Add(p.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p, err := ParsePouch(data)

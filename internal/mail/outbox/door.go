@@ -35,7 +35,7 @@ type Author interface {
 	MayHaveLost(to identity.Name, key letter.Key) (Owed, bool)
 	// WriteLost writes any such letter again.
 	WriteLost(now time.Duration, key letter.Key) error
-	// Settled is told of each keyed letter whose outcome has become Confirmed. It may be forgotten from then on.
+	// Settled is told of each keyed letter whose outcome can now be shown. It may be forgotten from then on.
 	Settled(*Letter)
 }
 
@@ -188,9 +188,6 @@ type Terms struct {
 // Write adds the letter of an offer whose key has none.
 func (d Door) Write(now time.Duration, offer mail.Offer, terms Terms) *Letter {
 	o, tag := d.o, d.Tag(&offer)
-	if terms.Cancelled {
-		offer.Body = nil
-	}
 	m := o.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms)
 	if q := m.to.queue; q != nil && q.usedAt == 0 {
 		q.brief = terms.OneOfMany
@@ -238,6 +235,13 @@ func (d Door) Cancel(now time.Duration, m *Letter, cause mark.Mark) mark.Mark {
 	return m.lapse.Key
 }
 
+// CancelSettled is Cancel for a letter that has an outcome. It changes nothing unless that has to wait for a copy.
+func (d Door) CancelSettled(now time.Duration, m *Letter) {
+	if d.o.seemsPending(m) {
+		d.o.cancelSettled(now, m)
+	}
+}
+
 // Await is [maillog.Calls.Await], in turn with the calls of the outbox.
 func (d Door) Await(record mark.Mark, done func(error)) { d.o.calls.Await(d.o.log, record, done) }
 
@@ -246,6 +250,9 @@ func (d Door) AwaitCancel(record mark.Mark, done func(error)) { d.o.awaitCancel(
 
 // State is what a client is told of a letter.
 func (d Door) State(now time.Duration, m *Letter) (mail.Outcome, error) { return d.o.state(now, m) }
+
+// Shown reports whether a letter has an outcome that clients may see.
+func (d Door) Shown(m *Letter) bool { return d.o.shown(m) }
 
 // Overdue fails if a deadline has passed so that no state can be shown until that is stored.
 func (d Door) Overdue(now, due time.Duration) error {

@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// A Query asks a name for a bar: see [letter.Item.Bar]. With no tag, it only asks for an answer.
+// A Query asks a name for a bar: see [letter.Item.Bar]. With no offer, it only asks for an answer.
 // It waits in the name's queue as a cancel does, and has no record.
 type Query struct {
 	To     identity.Name
-	Number mark.Mark // of one of the Author's records
-	Tag    letter.Tag
+	Number mark.Mark   // of one of the Author's records
+	Offer  *mail.Offer // of the letter to bar, or nil
 	Owed
 	Accepted time.Duration // on the log's clock
 	// Heard is told whether the name has given the bar. If not, it has or may have had the letter.
@@ -27,7 +28,11 @@ type Query struct {
 
 // Ask begins to send a query.
 func (d Door) Ask(now time.Duration, query *Query) {
-	m := &message{bar: query.Tag.Keyed(), number: query.Number, tag: query.Tag, to: d.o.destination(query.To), unsettled: &unsettled{accepted: query.Accepted}}
+	m := &message{number: query.Number, to: d.o.destination(query.To), unsettled: &unsettled{accepted: query.Accepted}}
+	if query.Offer != nil {
+		m.tag, m.fingerprint = d.Tag(query.Offer), d.o.fingerprintOf(query.Offer)
+		m.bar = m.tag.Keyed()
+	}
 	q := d.o.queue(m.to)
 	query.message, q.queries = m, append(q.queries, query)
 	d.o.askAside(now, m)
@@ -61,7 +66,7 @@ func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Ans
 		return
 	}
 	query := q.queries[i]
-	if query.answered = true; !query.Tag.Keyed() {
+	if query.answered = true; !query.message.bar {
 		query.Heard(now, false)
 		return
 	}

@@ -11,7 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-func TestALetterLeavesTheListOnlyOnceItsOutcomeIsConfirmed(t *testing.T) {
+func TestALetterLeavesTheListOnlyOnceItsOutcomeHasACopy(t *testing.T) {
 	s := newScript(t)
 	s.offer(1, 10, time.Hour)
 	for _, f := range s.Friends {
@@ -27,6 +27,14 @@ func TestALetterLeavesTheListOnlyOnceItsOutcomeIsConfirmed(t *testing.T) {
 	s.Boot(s.Own.Memory, disk.Origin{})
 	if list, _, err := s.o.Waiting(s.Now, mark.Mark{}, 10); !errors.Is(err, maillog.ErrUnsure) {
 		t.Errorf("after a restart the list is %v, %v", list, err)
+	}
+	s.Wait(time.Minute)
+	if list, _, err := s.o.Waiting(s.Now, mark.Mark{}, 10); !errors.Is(err, maillog.ErrUnsure) {
+		t.Errorf("with no copy the list is %v, %v", list, err)
+	}
+	for _, f := range s.Friends {
+		f.Stalled = false
+		f.Wipe()
 	}
 	s.Wait(time.Minute)
 	s.outcomes("1 delivered")

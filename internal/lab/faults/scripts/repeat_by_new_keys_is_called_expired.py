@@ -5,6 +5,7 @@ home sends an order with a key, and the clinic reads it. home's keys are replace
 The new machine repeats the order with the same key, and cancels it (FAULT_CASE=deadline: its deadline passes). The clinic returns.
 
 Right: the repeat does not end as `expired`. FAULT_CONTROL=1 gives home an empty disk instead of new keys, and it ends as `delivered`.
+FAULT_CASE=old has the clinic run 0c78beb7 (FAULT_OLD6).
 """
 import os
 import shutil
@@ -19,6 +20,8 @@ from guards_rig import CONTROL, need
 home, hub, clinic = Node("home"), Node("hub"), Node("clinic")
 befriend(home, hub)
 befriend(hub, clinic)
+if os.environ.get("FAULT_CASE") == "old":
+    clinic.program = [os.environ["FAULT_OLD6"] + "/voltmesh"]
 start(home, hub, clinic)
 by_deadline = os.environ.get("FAULT_CASE") == "deadline"
 
