@@ -24,6 +24,8 @@ func TestAQuickSlice(t *testing.T) {
 		{"random runs hold", `random/built-.*`, false, 10},
 		{"each rule is needed", `without/(` + small + `|hole-from-floor|miss-kept|erase-given-up)`, false, 35},
 		{"the rule alone was the cause", `without/(` + small + `)`, true, 32},
+		{"a cancel must name its id, and a result wait for its copy", `without/(cancel-names-id|result-when-safe)`, false, 2},
+		{"and they hold if so", `without/(cancel-names-id|result-when-safe)`, true, 2},
 		{"bars are needed", `without/bar-(is-written|has-an-end)`, false, 2},
 		{"bars are enough", `without/bar-has-an-end|ok/bars`, true, 2},
 		{"single entries are freed", `without/(free-only-that|keep-free)`, true, 2},

@@ -159,7 +159,9 @@ func (m *model) recorded(s *state, in set, l uint8) (r reply) {
 		if !in.has(b) || x.op != opTake && x.op != opRefuse || m.outweighed(s, in, x, l) {
 			continue
 		}
-		if m.number(s, x.letter) != m.number(s, l) && (m.id(s, x.letter) != m.id(s, l) || m.without(rememberIds)) {
+		// After new keys only a body shows a repeat's id, unless its cancel has a fingerprint.
+		idShown := !m.without(rememberIds) && (s.letters[l].sent != 0 || !m.without(cancelNamesID))
+		if m.number(s, x.letter) != m.number(s, l) && (m.id(s, x.letter) != m.id(s, l) || !idShown) {
 			continue
 		}
 		this := reply{taken, x.letter}

@@ -17,6 +17,7 @@ const (
 	risingNumbers
 	termInNumber
 	rememberIds
+	cancelNamesID
 	onlyDestinationExpires
 	eraNeverChanges
 	recoveredIsFirstEra
