@@ -1,0 +1,9 @@
+# A repeat by new keys was called expired, though the first try was read
+
+**Cause.** New keys give a repeat another tag, so the destination knew it only by a hash of its content. A cancel has no content, and was refused.
+
+**Fix.** A cancel, or an alert's request for a bar, carries a fingerprint of the key and content. The sender keeps that in the letter's record, since the body goes at the deadline. Only a node that has had other keys does so, which costs it 17 bytes on disk and 18 in a cancel. The model has the rule as `without/cancel-names-id`.
+
+**Not chosen** (reasoned). Writing the repeat down as taken: a cancel need not be in turn, so that would pass earlier letters. The destination answers from the first try's verdict, and writes nothing. Sending the body with the cancel would keep erased texts on disk.
+
+**Left.** 0c78beb7 skips the field, sends none, and stored its hashes with a secret in front, so no fingerprint can match those. A body still does. The sender could say `unknown` for every keyed letter that such a node refuses, but it cannot tell which release took a first try. `repeat_by_new_keys_is_called_expired` shows this with `FAULT_CASE=old`.

@@ -1,0 +1,24 @@
+# A final state waits for its copy
+
+**The problem.** `delivered` and `expired` were shown from the sender's own disk once no friend could write. If its friends failed or were cut off just as the outcome was written, one lost disk made the letter `pending` again. The model never allowed that: `without/result-when-safe` breaks in 11 steps. The code had departed from it, so that a node behind a dead friend would still show outcomes.
+
+| Option | Result |
+|---|---|
+| Every outcome waits (seven lines) | Four tests failed, and late seeds rose from 2 to 15 of 300. Eleven of the 13 new ones were a node's mail to itself, which has no state but `delivered`. |
+| The same, except for mail to itself | **Chosen.** See below. |
+| Only outcomes of letters that have a copy wait | Reasoned. It is kinder behind a dead friend. But a letter can get its copy later while its outcome does not, and each row would need a stored bit to outlast a restart. |
+| Wait for a real copy, and not for a full friend's mark | Tried [before](bugs/delivered-behind-a-read-only-friend.md). A friend that is full of letters is freed only by their outcomes. |
+
+**What else the rule needed.** The seven lines were not enough.
+
+- A cancel found the letter settled and did nothing, so it stayed `pending`. It now lapses, as at its deadline. The search found the same for an alert (6400639 of `--aim alerts`).
+- After a power cut with no friend in reach, the last outcome could not be shown, and the outbox's list gave 503. The log now notes within a second that the outcome is safe. That is one more small write after an outcome that no other record follows.
+- While friends are known to store nothing, no verdict is written at all. Before, that held only for letters with a copy. Otherwise each restart would give 503 for all of them.
+- Outcomes that wait cannot be shelved, so they count against the outbox's limits.
+
+**Measured** in the simulator, on 800 seeds from 6400000 of each of seven aims, with the judge unchanged. Failing seeds rose from 11 to 15, and none of the new ones was a loss or a wrong answer.
+One was the alert's cancel. In the other three (6400128 and 6400324 of `disks`, 6400598 of `alerts`) every friend of the sender had a failing disk, which is the rule's own wait. The judge now asks for a friend that can write at both ends, where it asked only at the destination.
+
+**Cost.** Behind friends that all cannot write, mail arrives but none is called `delivered`. It is `unconfirmed` from its deadline on, and fills the outbox until then.
+
+**Left.** A full friend stores only the outcome's mark. That names up to 64 delivered letters and no expired one: `TestExpiredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks`.
