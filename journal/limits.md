@@ -185,6 +185,40 @@ The folder's link is the newer, made after the loss. Or the folder is an old cop
 
 **Side.** The folder's link is refused, which is safe in both. One more renewal outranks the two.
 
+### A restored authority
+
+Nobody but its author has yet tried to refute this.
+
+**Histories.** The authority revokes generation 0, and later gives the name to new keys, with a release that writes no date. Or it gives the name to those keys, which are then stolen, is restored from a backup, and revokes generation 0.
+Every node gets the same two notices, byte for byte, and so does the authority if it is shown them. The keys must have the name in the first history, and must not in the second.
+
+**Tried.** Dates order the two, but an undated notice has none to compare. Letting any revocation beat undated keys of a higher generation would shut out every name that 9ca07a8 has revoked and then replaced, for good, as the revocation still spreads.
+The order of arrival differs from node to node, and nodes must agree. Two dates from a clock that has gone back are the same case, where the notices' lists of revocations do not settle it.
+
+**What is no limit.** The operator knows which history is hers. So `announce` fails, with the remedy, at a node that has the other notice, and fails at a node with no link, which cannot know. What remains is a linked node in a piece of the network that has not heard of the keys. It looks the same as one in a whole network where there are none.
+
+**Side.** The higher generation stands. `TestARestoredAuthorityRevokesForgottenKeysThatHaveADate` pins it.
+
+### A name that was given twice
+
+Nobody but its author has yet tried to refute this.
+
+**Histories.** A town is cut off, and has one smith. Beyond the cut a copy of the authority has enrolled another, or it has not. The town's nodes see the same, and must deliver its mail in the second history.
+
+**What is no limit.** Once the towns are joined, the nodes could know. Finding it [takes seconds](two-keys-for-a-name.md), or for one pair in 63 a look-up, and a letter that leaves meanwhile goes to one home.
+
+**Side.** Deliver, and warn the sender later.
+
+### A printed link
+
+Nobody but its author has yet tried to refute this.
+
+**Histories.** A link holds a token. Its owner has signed out, and pastes or scans it again. Or the next user copies it from the history, and pastes it. The browser and the node see the same.
+
+**Tried.** Spending such a token at its first use would end every program and phone that has it, since it is also what `person add` printed. [New links](links-that-work-once.md) are no limit.
+
+**Side.** It opens, or papers that have been handed out would stop working. The browser refuses it only from the address bar. `sharing.test.js` pins both.
+
 ## Three that were not won back
 
 | Case | Histories | Looked at, and not built |

@@ -1,0 +1,47 @@
+# Two keys for one name
+
+**Problem.** A copy of the authority's folder, made for a volunteer or as a backup, can give a name that the original has given too. On 24 real nodes, three senders reached each
+of two homes called smith, all saw `delivered`, and nobody was warned. Worse, a sender took the key of whichever record it had last been given, so a letter that had left for one home could be sent again to the other.
+
+## The proof
+
+Two certificates with one name and different keys, both signed by the authority. No member can make that pair, and any node can check it, so it needs no trust in who passes it on.
+
+A certificate has no generation, so a name's old and new certificates make such a pair too. A notice about the name therefore ends any conflict over it, and a node that has a notice takes none.
+Notices go first on a link. A node that meets the pair before the notice only waits a moment longer.
+
+## How it is found
+
+| Where | Finds | Misses |
+|---|---|---|
+| A book gets a second record, by a hello or a fetch | Homes that register at any time, and towns that rejoin, since a line's stamp then differs from the book's record | One pair in 63, whose stamps are equal, if no anchor has had both records |
+| A node is given a record, a datagram, a pouch or a friend's card with another key than it knows | Those that a clinic hears from both of | Names that nobody meets twice |
+| A landmark is asked for a name that more than three pages list, and asks the nearest and the farthest of those for its record | The equal stamps | The first letter, which leaves before the answer. Homes whose anchors together are at most three. |
+
+Simulated, on a grid of 36 nodes whose halves rejoin, with one and two groups: the books alone warned both homes within a minute for 196 of 200 pairs of keys. The other four were found within 30 s of a look-up.
+
+A longer stamp would have been simpler, but 0c78beb7 computes the same one. Checking every name that is on four pages, unasked, would follow each heal at every landmark, as nodes that have just moved are on that many too.
+So a landmark checks only names that are asked for, one in 10 s at most, and not over a thin or loaded way.
+
+## How it spreads
+
+By gossip, to every node. Only warning those who ask would miss a sender that has both the key and the address in its cache, and the conflict would be forgotten when one home goes off.
+Conflicts have their own digest: in the notices' digest, they would make each session with 0c78beb7 differ. A network with none sends nothing, and one with a conflict sends a digest as a link comes up.
+An idle grid of 25 sent no more than 2% more packets in 20 minutes with one (simulated).
+
+Gossip stops at 0c78beb7, but directory messages pass through it. So an answer about the name carries the proof in place of a record, which also keeps both keys from an asker on 0c78beb7.
+
+**A wrong guess:** that each anchor could warn its own member. The two homes' fields are one field, so an anchor's word goes to the nearer. With real processes and a friend on 0c78beb7 at each home, one home stayed unwarned in one of two runs.
+Now every node that the field reaches tells it once, and five of five runs held.
+
+Conflicts are saved in the cache, like the keys in use. Every node has them, so friends bring back what one loses. A node that has lost its cache has no key in use either, and so waits.
+
+## What a node does
+
+It keeps to a key that it has used, or that is on a friend's card. Otherwise it neither writes to the name nor hears it. Taking mail from either would mix two senders' numbers in one inbox, and would let whoever writes first get the mail that waits.
+A sender that keeps to one key can be routed to the other home, which cannot open its datagrams. That is a wait, with a warning.
+
+**Rejected: a notice of generation 0,** so that one home could keep its keys and its mail. Mail tells keys apart only by generation, so a letter that had left for the other home would be sent again to this one.
+`--replace` with new keys gives the next generation, and such a letter is `unknown`. If the folder that lacks a home's keys replaces the name with those very keys, that home stays warned until it makes new ones.
+
+**Not built:** the search does not draw namesakes, since its judges know one node for each name. `internal/node/conflicts_test.go` plays them in the simulator.
