@@ -3,7 +3,6 @@ package main
 import (
 	"net"
 	"net/netip"
-	"net/url"
 
 	"github.com/spf13/cobra"
 
@@ -25,13 +24,17 @@ func pageCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		ticket, err := folder.IssueTicket(dir, token)
+		if err != nil {
+			return err
+		}
 		for _, host := range hosts {
-			// A browser sends no fragment, so the token stays out of request lines and whatever logs them.
-			if err := say("http://%s/#token=%s", net.JoinHostPort(host, port), url.QueryEscape(token)); err != nil {
+			// A browser sends no fragment, so the ticket stays out of request lines and whatever logs them.
+			if err := say("http://%s/#token=%s", net.JoinHostPort(host, port), ticket); err != nil {
 				return err
 			}
 		}
-		note("Open it in a browser. It holds the node's token, so share it only with those who may read and send its mail.")
+		note("Open it in a browser. It works once, and signs that browser in as the node's owner, so share it only with those who may read and send its mail.")
 		if ip, err := netip.ParseAddr(host); err == nil && ip.IsLoopback() {
 			note(`It works only on this machine. From another device, the safe way is a tunnel: ssh -L %s:%s HOST`, port, address)
 			note(`For phones, run "voltmesh wifi on".`)

@@ -3,7 +3,6 @@ package main
 import (
 	"testing"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -23,8 +22,11 @@ func TestAClinicAndAHomeInABrowser(t *testing.T) {
 }
 
 func TestTheHistoryKeepsNoWorkingLinkInABrowser(t *testing.T) {
-	knownissue.Expect(t, "A signed-out link stays in the browser's history")
-	browse(t, "signed-out.test.js", map[string]*member{"clinic": enroll(newAuthority(t), "clinic")})
+	long.Test(t)
+	t.Parallel()
+	clinic := enroll(newAuthority(t), "clinic")
+	clinic.do("wifi", "on", "--address", freeAddress())
+	browse(t, "signed-out.test.js", map[string]*member{"clinic": clinic})
 }
 
 func TestWarningsInABrowser(t *testing.T) {

@@ -135,17 +135,17 @@ func browse(t *testing.T, file string, members map[string]*member, others ...pla
 	check(t, err)
 }
 
-func TestTheTokenIsInThePageLinkAndNotInTheLog(t *testing.T) {
+func TestTheTokenIsNeitherInThePageLinkNorInTheLog(t *testing.T) {
 	t.Parallel()
 	m := line(t, 1)[0]
 	token, err := os.ReadFile(filepath.Join(m.dir, "api.token"))
 	check(t, err)
 	base, linked, _ := strings.Cut(m.do("page"), "#token=")
-	if linked != strings.TrimSpace(string(token)) || client.New(base, linked).Reload(t.Context()) != nil {
+	if strings.Contains(linked, strings.TrimSpace(string(token))) || client.New(base, linked).Reload(t.Context()) != nil {
 		t.Errorf("the link is to %s with %q", base, linked)
 	}
 	eventually(t, "the log to name the command", func() bool { return strings.Contains(m.log.String(), "voltmesh page") })
-	if strings.Contains(m.log.String(), linked) {
+	if strings.Contains(m.log.String(), linked) || strings.Contains(m.log.String(), strings.TrimSpace(string(token))) {
 		t.Error("the token is in the log")
 	}
 	for host, first := range map[string]string{"0.0.0.0": "127.0.0.1", "": "127.0.0.1", "::": "127.0.0.1", "::1": "::1", "clinic.example": "clinic.example"} {

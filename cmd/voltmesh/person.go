@@ -94,7 +94,7 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 		}
 		return errors.Join(tellTokens(ctx, dir), say("%s", secret), showLinks(dir, secret, withCode))
 	})
-	cmd.Flags().BoolVar(&withCode, "qr", false, "also draw her link as a code for a phone's camera")
+	cmd.Flags().BoolVar(&withCode, "qr", false, "also draw her link and her token as codes for a phone's camera")
 	return cmd
 }
 
@@ -104,13 +104,18 @@ func showLinks(dir, secret string, withCode bool) error {
 	if len(urls) == 0 {
 		note(`Phones cannot reach this node. For a link and its code, run "voltmesh wifi on", and then "voltmesh person renew NAME --qr".`)
 	}
+	ticket := folder.TicketKeyOf(n.Seed).Issue(secret) // one for all addresses, since a browser also remembers a link that it could not reach
 	for _, url := range urls {
-		if note("On the Wi-Fi, this opens her page: %s#token=%s", url, secret); !withCode {
+		if note("On the Wi-Fi, this link opens her page once: %s#token=%s", url, ticket); !withCode {
 			continue
 		}
-		if err := drawCode(url + "#token=" + secret); err != nil {
+		if err := drawCode(url + "#token=" + ticket); err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(urls) == 0 || !withCode {
+		return nil
+	}
+	note("To sign in again, she scans this second code with the button on the page. It is her token, so she should keep it to herself.")
+	return drawCode(secret)
 }

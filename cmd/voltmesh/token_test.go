@@ -102,9 +102,11 @@ func TestTheWiFiListenerRefusesTheOwner(t *testing.T) {
 	m.do("token", "add", "meanwhile", "--can", "send")
 	url := m.do("wifi", "on", "--address", address)
 	phone, hint, err := m.try("", "token", "add", "phone", "--can", "send,read,metrics,admin")
-	if err != nil || !strings.Contains(hint, "https://"+address+"/#token="+phone) {
+	_, ticket, linked := strings.Cut(strings.TrimSpace(hint), "https://"+address+"/#token=")
+	if err != nil || !linked || strings.Contains(hint, phone) {
 		t.Errorf("got %q, %v", hint, err)
 	}
+	expectCurl(t, "200", "--insecure", "--oauth2-bearer", ticket, url+"v1/status")
 	expectCurl(t, "200", "--insecure", "--oauth2-bearer", phone, url+"v1/status")
 	url = "http://" + address + "/"
 	expectCurl(t, "200 <!doctype", url)

@@ -161,12 +161,13 @@ test("it invites a name, which accepts with one tap", async () => {
   assert.equal(await school.locator("#warnings").innerText(), "");
 });
 
-test("the owner's link opens a second phone, and the setup link no longer does", async () => {
+test("the owner's token opens a second phone, and the setup link no longer does", async () => {
   const second = await visit(link, phone);
   await see(second, "#unlock output", "set up with it already");
   await goTo(home, "This node");
-  await home.getByRole("button", { name: "Copy link" }).click();
-  await second.goto(await home.getByLabel("Your link").inputValue());
+  await home.getByRole("button", { name: "Copy token" }).click();
+  await second.getByLabel("Link or token").fill(await home.getByLabel("Your token").inputValue());
+  await second.getByRole("button", { name: "Open" }).click();
   await see(second, "#summary", "2 of 2");
 });
 
@@ -196,7 +197,7 @@ test("a node that joins with a passphrase gives its backup", async () => {
 test("the browser that set a node up asks before it drops its token, and the advice works on the Wi-Fi", async () => {
   const asked = new Promise((resolve) => home.once("dialog", (dialog) => dialog.dismiss().then(() => resolve(dialog.message()))));
   await home.getByRole("button", { name: "Sign out" }).press("Enter");
-  assert.match(await asked, /the only link/);
+  assert.match(await asked, /the only token/);
   await home.reload();
   await see(home, "#summary", "2 of 2");
   await see(await visit(base, phone), "#unlock", "voltmesh token add");

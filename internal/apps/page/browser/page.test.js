@@ -252,7 +252,7 @@ test("under another host name the browser has no token, and with the link all wo
   const other = await laptop.context().newPage();
   await other.goto(origin.replace("127.0.0.1", otherName));
   assert.equal(await other.evaluate(() => isSecureContext), false);
-  await other.getByLabel("Link or token").fill(link);
+  await other.getByLabel("Link or token").fill(await voltmesh(home, ["page"]));
   await other.getByRole("button", { name: "Open" }).click();
   await writeTo(other, "school");
   await say(other, "Thank you");

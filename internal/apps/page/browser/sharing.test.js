@@ -1,4 +1,4 @@
-// People take turns at one phone.
+// People take turns at one phone. Their links hold their tokens, as those that 0c78beb7 has printed do.
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
@@ -23,6 +23,12 @@ async function signOut(page) {
   await see(page, "#unlock");
 }
 
+/** @type {(page: import("playwright-core").Page, link: string) => Promise<void>} */
+async function paste(page, link) {
+  await page.getByLabel("Link or token").fill(link);
+  await page.getByRole("button", { name: "Open" }).click();
+}
+
 test("a link that fails shows nobody's mail, and can be tried again", async () => {
   const page = await anasPhone();
   await routeOnce(page, "**/v1/status", (route) => route.fulfill({ status: 503, json: { code: "catching_up" } }));
@@ -42,9 +48,27 @@ test("a link that was signed out does not open from the history", async () => {
   await signOut(page);
   await page.goto(ana);
   await see(page, "#unlock output", "was signed out");
-  await page.getByLabel("Link or token").fill(ana);
-  await page.getByRole("button", { name: "Open" }).click();
+  await paste(page, ana);
   await see(page, "#name", "ana@");
+});
+
+test("a link does not open from the history once the phone has changed hands", async () => {
+  const page = await anasPhone();
+  await page.goto(ben);
+  await see(page, "#name", "ben@");
+  await signOut(page);
+  await page.goto(ana);
+  await see(page, "#unlock output", "was signed out");
+});
+
+test("nor does the link of an owner who has handed her phone over", async () => {
+  const hall = `${origin}#token=${await voltmesh("clinic", ["token", "add", "hall", "--can", "send,read,metrics"])}`;
+  const page = await visit(hall, phone);
+  await see(page, "#name", "clinic");
+  await page.goto(ben);
+  await see(page, "#name", "ben@");
+  await page.goto(hall);
+  await see(page, "#unlock output", "was signed out");
 });
 
 test("Back does not lead to the last person's conversations", async () => {
@@ -68,6 +92,6 @@ test("signing out leaves another person's unsent message", async () => {
   await see(page, "#name", "ben@");
   await signOut(page);
   down = false;
-  await page.goto(ana);
+  await paste(page, ana);
   await see(page, "#peers", "Bring insulin", "Delivered");
 });

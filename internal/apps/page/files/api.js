@@ -64,6 +64,8 @@ async function request(method, path, { body, headers, wait = 0 }) {
   }
   // The node's own words for this name a terminal command. The top of the page says what to do here.
   if (answer.code === "catching_up") throw new Refusal(response, "the node is catching up from its friends");
+  if (answer.code === "link_used")
+    throw new Error("this link works only once, and has been used: scan or paste your token here, or get a new link");
   if (!response.ok) throw new Refusal(response, answer.error);
   return answer;
 }
@@ -97,15 +99,35 @@ export function tokenIn(text) {
 }
 
 /**
+ * A ticket is what a link holds in place of a token, since the browser's history keeps links.
+ * @param {string} token
+ */
+export const isTicket = (token) => token.startsWith("once.");
+
+/**
+ * Trades a ticket for its token. The claim lets only this browser ask again, until it has signed in.
+ * @param {string} ticket
+ * @returns {Promise<string>}
+ */
+async function redeem(ticket) {
+  const claim = localStorage.getItem("claim") ?? crypto.getRandomValues(new Uint32Array(8)).join("-");
+  localStorage.setItem("claim", claim);
+  const headers = { Authorization: `Bearer ${ticket}`, "Idempotency-Key": claim };
+  return (await call("POST", "redeem", { headers })).token;
+}
+
+/**
  * Remembers the token in a link from "voltmesh page", or a bare one. It asks the node first, so that a link from
  * elsewhere cannot replace a good token.
  * @param {string} text
  */
 export async function signIn(text) {
-  const token = tokenIn(text);
+  const given = tokenIn(text);
+  let token = given;
   const wrong = new Error("this is not the node's token");
   if (!/^[!-~]+$/.test(token)) throw wrong;
   try {
+    if (isTicket(given)) token = await redeem(given);
     const headers = { Authorization: `Bearer ${token}` };
     await call("GET", "status", { headers }).then(noteNode, async (error) => {
       /** @type {import("../types.js").Me | undefined} */
@@ -117,6 +139,8 @@ export async function signIn(text) {
     throw error instanceof Refusal && error.status === 401 ? wrong : error;
   }
   localStorage.setItem("token", token);
+  localStorage.setItem("came by", given);
+  localStorage.removeItem("claim");
 }
 
 /** Says which node the token is for. One address can lead to several in turn, as through a tunnel. */

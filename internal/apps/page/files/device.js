@@ -1,6 +1,6 @@
 // What a browser that several people use keeps of each, and shows to the next.
 
-import { isPerson, signedIn, thisNode, tokenIn } from "./api.js";
+import { isPerson, isTicket, signedIn, thisNode, tokenIn } from "./api.js";
 import { onSubmit } from "./dom.js";
 import { drafts, forget } from "./drafts.js";
 
@@ -20,8 +20,35 @@ export function claimAddress() {
  */
 const recordOf = (link) => `link ${[...tokenIn(link)].reduce((sum, letter) => (31 * sum + letter.charCodeAt(0)) | 0, 0)}`;
 
-/** @param {string} link that has come by the address bar, and was good */
-export const noteLink = (link) => localStorage.setItem(recordOf(link), "opened");
+/**
+ * The node itself refuses a ticket that comes again. A link that holds a token, as 0c78beb7 printed them, only this browser can.
+ * @param {string} link that has come by the address bar, and was good
+ */
+export function noteLink(link) {
+  if (!isTicket(tokenIn(link))) localStorage.setItem(recordOf(link), "opened");
+}
+
+/**
+ * Reports whether a link is the one by which the present user came, as from her bookmark.
+ * @param {string} link
+ */
+export const isOwn = (link) =>
+  signedIn() && link.startsWith("#token=") && ["token", "came by"].some((name) => tokenIn(link) === localStorage.getItem(name));
+
+/**
+ * Has this browser refuse the link of a token whose user has left.
+ * @param {string | null} token
+ */
+export function barLink(token) {
+  const record = recordOf(token ?? "");
+  if (localStorage.getItem(record)) localStorage.setItem(record, "signed out");
+}
+
+/** Forgets the present user. The drafts that are left go when their writers come back. */
+export function signOut() {
+  barLink(localStorage.getItem("token"));
+  for (const name of Object.keys(localStorage)) if (!/^(draft|link) /.test(name)) localStorage.removeItem(name);
+}
 
 /** @param {string} link */
 export const wasSignedOut = (link) => localStorage.getItem(recordOf(link)) === "signed out";
@@ -29,15 +56,12 @@ export const wasSignedOut = (link) => localStorage.getItem(recordOf(link)) === "
 /** Asks before dropping a token that a browser made while it set the node up, since it may be the only copy. */
 export const mayDropToken = () =>
   !/^\d+(-\d+){4}$/.test(localStorage.getItem("token") ?? "") ||
-  confirm("Sign the owner out? This browser may have the only link to this node. To keep it, first press Copy link under This node.");
+  confirm("Sign the owner out? This browser may have the only token for this node. To keep it, first press Copy token under This node.");
 
 onSubmit("lock", () => {
   if (!mayDropToken()) return;
   if (drafts().some(({ confirmed }) => !confirmed) && !confirm("Sign out, and drop the messages that are not sent yet?")) return;
   for (const { key } of drafts()) forget(key);
-  const record = recordOf(localStorage.getItem("token") ?? "");
-  if (localStorage.getItem(record)) localStorage.setItem(record, "signed out");
-  // The drafts that are left are other people's, and go when those come back.
-  for (const name of Object.keys(localStorage)) if (!/^(draft|link) /.test(name)) localStorage.removeItem(name);
+  signOut();
   location.reload();
 });

@@ -2,11 +2,11 @@
 
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
-import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, tokenIn } from "./api.js";
+import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode } from "./api.js";
 import { allUnread, book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
-import { copy } from "./codes.js";
-import { claimAddress, mayDropToken, noteLink, wasSignedOut, whose } from "./device.js";
+import { copy, offerScan } from "./codes.js";
+import { barLink, claimAddress, isOwn, mayDropToken, noteLink, signOut, wasSignedOut, whose } from "./device.js";
 import { attempt, dateSilences, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
@@ -40,12 +40,19 @@ function place() {
 const brought = () => location.hash.match(/^#(voltmesh-.*)/)?.[1] ?? "";
 
 /** @param {string} link */
-const follow = (link) => (link.includes("#setup=") ? claim(link) : signIn(link));
+async function follow(link) {
+  if (link.includes("#setup=")) return claim(link);
+  const [token, node] = [localStorage.getItem("token"), thisNode()];
+  await signIn(link);
+  // An owner who only turns to another node, as through a tunnel, has not left the device.
+  if (token !== localStorage.getItem("token") && (isPerson() || node === thisNode())) barLink(token);
+}
 
 /** @param {string} link from the address bar */
 async function followAddress(link) {
-  const another = link.startsWith("#token=") && tokenIn(link) !== localStorage.getItem("token");
-  if (another && wasSignedOut(link)) throw new Error("this link was signed out on this device: if it is yours, paste it here");
+  if (isOwn(link)) return noteLink(link);
+  const another = link.startsWith("#token=");
+  if (another && wasSignedOut(link)) throw new Error("this link was signed out on this device: if it is yours, scan or paste it here");
   if (another && !mayDropToken()) return;
   const input = find("token", HTMLInputElement);
   input.value = link; // so that Open tries it again
@@ -135,9 +142,9 @@ async function refresh() {
 async function navigate() {
   const link = location.hash;
   if (/^#(token|setup)=/.test(link)) {
-    const own = link === `#token=${localStorage.getItem("token")}`;
+    const own = isOwn(link);
     if (!own && signedIn() && isPerson()) {
-      localStorage.removeItem("token"); // the phone has changed hands, whether or not the link is good
+      signOut(); // the phone has changed hands, whether or not the link is good
       if (started) return location.reload();
     }
     history.replaceState(null, "", location.pathname);
@@ -174,16 +181,22 @@ async function navigate() {
   if (started && tab === "alerts") refreshAlerts().catch(() => {}); // followStatus tries again, and says why
 }
 
-onSubmit("unlock", async () => {
+async function unlock() {
   const input = find("token", HTMLInputElement);
   await follow(input.value);
   [input.value, barred] = ["", false];
   await navigate();
+}
+
+onSubmit("unlock", unlock);
+// What is scanned here, unlike what a camera's app opens, does not enter the browser's history.
+offerScan("unlock", (text) => {
+  find("token", HTMLInputElement).value = text;
+  return unlock();
 });
 
 onSubmit("share", () => {
-  const link = `${location.origin}${location.pathname}#token=${encodeURIComponent(localStorage.getItem("token") ?? "")}`;
-  return copy(Object.assign(find("own-link", HTMLTextAreaElement), { value: link, hidden: false }));
+  return copy(Object.assign(find("own-token", HTMLTextAreaElement), { value: localStorage.getItem("token"), hidden: false }));
 });
 
 addEventListener("hashchange", navigate);
