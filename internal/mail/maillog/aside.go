@@ -27,7 +27,7 @@ func (l *Log) AppendAside(now time.Duration, data []byte) Record {
 
 // asideSize is 0 for a record that is mail.
 func asideSize(r Record) int {
-	if r.Data[0]/FirstKind != AsideKind/FirstKind {
+	if kinds := r.Data[0] &^ (FirstKind - 1); kinds != AsideKind && kinds != StateKind {
 		return 0
 	}
 	return len(r.Data)

@@ -36,6 +36,7 @@ const (
 	LetterKind = batch.LetterKind
 	EntryKind  = batch.EntryKind
 	BriefKind  = batch.BriefKind
+	StateKind  = batch.StateKind
 
 	RecordOverhead = batch.RecordOverhead
 	RereadGap      = copies.RereadGap

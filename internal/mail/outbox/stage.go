@@ -100,7 +100,7 @@ func (o *Outbox) writeStaged(now time.Duration, such func(*stagedOffer) bool) {
 			err = mail.ErrDiskFull
 		}
 		if m == nil && err == nil {
-			m = o.writeOffer(now, &s.heldOffer, s.tag, s.stage)
+			m, err = o.writeAlong(now, &s.heldOffer, s.tag, s.stage)
 		} else {
 			o.log.Copier.Unstage(s.stage)
 		}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"slices"
+
+	"harborline.example/voltmesh/internal/mail/mark"
+)
+
+// This file makes new records from what an index has. Each takes head, which is the log's last mark with this boot.
+
+// newStamp knows of all terms that the index has met. Its place is not known until it is logged.
+func (x *index) newStamp(head mark.Mark) stamp {
+	head.Place++
+	return stamp{at: head, terms: x.terms}
+}
+
+func (x *index) composeDeletion(r Range, head mark.Mark) *deletion {
+	d := &deletion{span: r.span, stamp: x.newStamp(head), purges: r.purges()}
+	for _, t := range x.tombstones.within(r.span) { // so that it takes their place
+		for _, boot := range t.boots {
+			d.addBoot(mark.Mark{Boot: boot})
+		}
+	}
+	x.nameBirths(d)
+	d.at = mark.Mark{}
+	return d
+}
+
+// nameBirths adds the boots without which a deletion of this boot would miss rows that the index has. It reports whether there were any.
+func (x *index) nameBirths(d *deletion) (added bool) {
+	before := len(d.boots)
+	for _, r := range x.rowsIn(d.span) {
+		for v := range x.versions(r) {
+			for _, birth := range x.births(v) {
+				if !precedes(x.history, birth.at, &d.stamp) {
+					d.addBoot(birth.at)
+				}
+			}
+		}
+	}
+	return len(d.boots) > before
+}
+
+// extensions returns further records for this boot's deletions, if rows of other boots have turned up that those do not hide.
+// A node runs only one boot at a time, so such rows are older, and only this boot can tell.
+func (x *index) extensions(boot uint32) (all []*deletion) {
+	for t := range x.tombstones.all.Scan {
+		if d := t.deletion; d.at.Boot == boot {
+			if d.boots = slices.Clip(d.boots); x.nameBirths(&d) {
+				all = append(all, &d)
+			}
+		}
+	}
+	return all
+}
+
+// composeWrite returns nil for a row that would be hidden at once. It leaves the chunks to its caller.
+func (x *index) composeWrite(put *Put, head mark.Mark) *write {
+	k := put.stored()
+	w := &write{key: k, class: put.Table.Class, bias: put.Table.Bias, tail: put.Value}
+	_, r := x.row(k)
+	for v := range x.versions(r) {
+		if w.replaces = append(w.replaces, x.mark(v.at)); head.Less(x.rank(v)) {
+			w.rank = mark.Max(w.rank, x.rank(v).Next())
+		}
+		for _, birth := range x.births(v) {
+			if !slices.ContainsFunc(w.births, func(s stamp) bool { return s.at == birth.at }) && x.hider(k, &birth, w.bias) == nil {
+				w.births = append(w.births, birth)
+			}
+		}
+	}
+	switch {
+	case r != nil && !put.Renew:
+	case put.Born.None() || put.Renew:
+		w.births = []stamp{x.newBirth(k, w.bias, head)}
+	case x.hider(k, &stamp{at: put.Born}, w.bias) == nil:
+		w.births = []stamp{{at: put.Born}}
+	}
+	if w.births == nil {
+		return nil
+	}
+	return w
+}
+
+// newBirth must show that it follows the key's tombstones only where those win by default.
+func (x *index) newBirth(k key, bias Bias, head mark.Mark) (s stamp) {
+	if bias == DeleteWins {
+		s = x.newStamp(head)
+		for t := range x.tombstones.over(k) {
+			s.addBoot(t.at)
+		}
+		s.at = mark.Mark{}
+	}
+	return s
+}
+
+// composeDrop returns nothing if there is no such row.
+func (x *index) composeDrop(k key) drop {
+	_, r := x.row(k)
+	if r == nil {
+		return nil
+	}
+	one := dropped{key: k}
+	for v := range x.versions(r) {
+		one.versions = append(one.versions, x.mark(v.at))
+	}
+	return drop{one}
+}

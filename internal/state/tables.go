@@ -1,0 +1,12 @@
+package state
+
+// A TableID stands for a table in the log, so none may change or be used again.
+type TableID uint8
+
+// The tables. Each application describes its own.
+const (
+	// Readers has each reader's cursor, under its name.
+	Readers TableID = 1 + iota
+	// ReaderUpgrade says how far the readers of format 4 have been converted.
+	ReaderUpgrade
+)
