@@ -2,11 +2,13 @@ package readers
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/state"
 )
 
 // Needs are what a tray's mail is kept for, besides its stored readers.
@@ -57,9 +59,8 @@ func (r Readers) unneeded(now time.Duration, holders list) ([]mail.Entry, error)
 	return r.tray.Passed(now, append(holders.cursors(), r.needs.Copies...))
 }
 
-// change is the one way in which readers free mail. It writes notes, and then frees the unneeded entries, but for those that
-// are spared. One sync and one round of copies serve both.
-func (r Readers) change(now time.Duration, holders list, drop []mail.NoteKey, add []mail.Note, spared func(mail.Entry) bool, done func(error)) {
+// change is the one way in which readers free mail. It adds the unneeded entries to a change, but for those that are spared.
+func (r Readers) change(now time.Duration, holders list, c state.Change, spared func(mail.Entry) bool, done func(error)) {
 	entries, err := r.unneeded(now, holders)
 	if spared != nil {
 		entries = slices.DeleteFunc(entries, spared)
@@ -71,19 +72,27 @@ func (r Readers) change(now time.Duration, holders list, drop []mail.NoteKey, ad
 		done(err)
 		return
 	}
-	if len(drop)+len(add)+len(entries) > 0 {
+	c.Free = entries
+	r.commit(now, c, done)
+}
+
+func (r Readers) commit(now time.Duration, c state.Change, done func(error)) {
+	if len(c.Delete)+len(c.Put)+len(c.Free) > 0 {
 		r.Upgrade(now)
 	}
-	both := mail.AfterBoth(done)
-	r.box.ChangeNotes(now, drop, add, both)
-	r.box.Free(now, entries, both)
+	r.box.Commit(now, c, func(err error) {
+		if errors.Is(err, state.ErrTombstones) {
+			err = fmt.Errorf("%w: %w, so use one of those names again", ErrNoRoom, err)
+		}
+		done(err)
+	})
 }
 
 // Review frees what nobody needs any more. It follows a change of the needs.
 func (r Readers) Review(now time.Duration) error {
 	all, err := r.load(now)
 	if err == nil {
-		r.change(now, r.holders(all), nil, nil, nil, func(error) {})
+		r.change(now, r.holders(all), state.Change{}, nil, func(error) {})
 	}
 	return err
 }
@@ -97,40 +106,5 @@ func (r Readers) Release(now time.Duration, before string, entries map[mail.Entr
 		return
 	}
 	holders := append(r.holders(all).without(Default), reader{name: Default, cursor: before})
-	r.change(now, holders, nil, nil, func(e mail.Entry) bool { return !entries[e] }, done)
-}
-
-// No reader has the names of these notes.
-var (
-	// allStored says that Default has a note if it is a reader. Format 4 gave it none while it was alone.
-	allStored = Readers{prefix: "//"}.note(reader{})
-	// othersFirst is format 4's word that only people's mail has been freed.
-	othersFirst = Readers{prefix: "/"}.note(reader{})
-)
-
-func (r Readers) noted(now time.Duration, note mail.Note) bool {
-	notes, err := r.box.PinnedNotes(now, note.Key)
-	return err != nil || len(notes) > 0
-}
-
-// impliesDefault reports whether a tray with no stored reader may have had Default under format 4.
-func (r Readers) impliesDefault(now time.Duration) bool {
-	return r.box.HasFreed() && !r.noted(now, allStored) && (r.prefix != "" || !r.noted(now, othersFirst))
-}
-
-// Upgrade must come before any mail is freed, since that is format 4's only sign of Default.
-func (r Readers) Upgrade(now time.Duration) {
-	if r.noted(now, allStored) {
-		return
-	}
-	var notes []mail.Note
-	people, _ := r.box.People().All(now)
-	for _, person := range append(people, mail.Person{Tray: mail.OwnTray}) {
-		hers := OfTray(r.box, person.Tray)
-		all, _ := hers.load(now)
-		if unnamed := all.find(Default); unnamed != nil {
-			notes = append(notes, hers.note(*unnamed))
-		}
-	}
-	r.box.ChangeNotes(now, nil, append(notes, allStored), func(error) {}) // a log that takes no note frees no mail either
+	r.change(now, holders, state.Change{}, func(e mail.Entry) bool { return !entries[e] }, done)
 }

@@ -1,14 +1,14 @@
 package readers
 
 import (
-	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/state"
 )
 
 type reader struct {
@@ -17,49 +17,59 @@ type reader struct {
 	notifies bool   // see Forward; it is stored, since the reader outlasts the forward's settings
 }
 
-// keyOf depends only on the name, so readers that were added on two branches of a log are all there once those are joined.
-func (r Readers) keyOf(name identity.Name) mail.NoteKey {
-	return mail.ReaderNotes.Of(r.prefix + string(name))
-}
-
+// A reader's row has its cursor, and perhaps notifiesSuffix. One that has moved on two branches of the log has a line for
+// each, the newest first, since only the inbox can join cursors.
 const notifiesSuffix = " notifies"
 
-func (r Readers) note(of reader) mail.Note {
+// The tables differ only in how many names may have been removed. The number of readers is limited by add.
+var (
+	ownTable     = newTable(4096)
+	personsTable = newTable(256)
+	// namedBySettings is for Default and for forwards, without which no mail would be freed.
+	namedBySettings = newTable(math.MaxInt)
+)
+
+func newTable(tombstones int) *state.Table {
+	return &state.Table{
+		ID: state.Readers, Class: state.Reserved, Bias: state.KeepWins, NoTexts: true,
+		Merge: func(older, newer []byte) []byte { return slices.Concat(newer, []byte("\n"), older) },
+		Quota: state.Quota{Rows: math.MaxInt, Bytes: math.MaxInt, Tombstones: tombstones},
+	}
+}
+
+func (r Readers) keyOf(name identity.Name) state.Key {
+	key := state.Key{Owner: r.owner, Table: ownTable, Name: string(name)}
+	if name == Default || r.holders(nil).find(name) != nil {
+		key.Table = namedBySettings
+	} else if r.owner.Personal() {
+		key.Table = personsTable
+	}
+	return key
+}
+
+func (r Readers) put(of reader) state.Put {
 	if of.notifies {
 		of.cursor += notifiesSuffix
 	}
-	return mail.Note{Key: r.keyOf(of.name), Data: []byte(r.prefix + string(of.name) + " " + of.cursor)}
-}
-
-// Keys returns those of the readers' notes.
-func (r Readers) Keys(now time.Duration) (keys []mail.NoteKey) {
-	all, _ := r.load(now)
-	for _, one := range all {
-		keys = append(keys, r.keyOf(one.name))
-	}
-	return keys
+	return state.Put{Key: r.keyOf(of.name), Value: []byte(of.cursor)}
 }
 
 type list []reader
 
 func (r Readers) load(now time.Duration) (all list, _ error) {
-	notes, err := r.box.PinnedNotes(now, r.box.PinnedKeys(mail.ReaderNotes)...)
-	for _, n := range notes {
-		if !bytes.HasPrefix(n.Data, []byte(r.prefix)) {
-			continue
-		}
-		name, cursor, _ := strings.Cut(string(n.Data), " ")
-		cursor, notifies := strings.CutSuffix(cursor, notifiesSuffix)
-		if name = name[len(r.prefix):]; strings.Contains(name, "/") {
-			continue
-		}
-		if notifies && slices.Contains(r.needs.Forwards, Forward{Name: identity.Name(name)}) { // it now takes whole messages, and has had none
-			cursor = ""
-		}
-		if same := all.find(identity.Name(name)); same == nil {
-			all = append(all, reader{identity.Name(name), cursor, notifies})
-		} else if same.cursor, err = r.tray.Join(now, same.cursor, cursor); err != nil { // it has moved on two branches
-			return nil, err
+	rows, err := r.box.Rows(now, r.keyOf(""))
+	for _, row := range rows {
+		name := identity.Name(row.Name)
+		for line := range strings.SplitSeq(string(row.Value), "\n") {
+			cursor, notifies := strings.CutSuffix(line, notifiesSuffix)
+			if notifies && slices.Contains(r.needs.Forwards, Forward{Name: name}) { // it now takes whole messages, and has had none
+				cursor = ""
+			}
+			if same := all.find(name); same == nil {
+				all = append(all, reader{name, cursor, notifies})
+			} else if same.cursor, err = r.tray.Join(now, same.cursor, cursor); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if len(all) == 0 && r.impliesDefault(now) {
@@ -86,12 +96,12 @@ func (r Readers) add(l *list, name identity.Name) (*reader, error) {
 	if l.find(Default) != nil {
 		named--
 	}
-	switch {
-	case name != Default && forward == nil && named >= r.most:
-		return nil, fmt.Errorf("%w: there are %d, which is the most, so remove one", ErrNoRoom, r.most)
-	case r.prefix+string(name) == string(Default):
-	case slices.Contains(append(r.box.PinnedKeys(mail.ReaderNotes), mail.ReaderNotes.Of(string(Default))), r.keyOf(name)):
-		return nil, fmt.Errorf("%w: its name has the hash of another's, so choose a different one", ErrNoRoom)
+	most := Most
+	if r.owner.Personal() {
+		most = MostOfAPerson
+	}
+	if name != Default && forward == nil && named >= most {
+		return nil, fmt.Errorf("%w: there are %d, which is the most, so remove one", ErrNoRoom, most)
 	}
 	*l = append(*l, reader{name: name, notifies: forward != nil && forward.notifies})
 	return l.find(name), nil
