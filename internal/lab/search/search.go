@@ -17,6 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/programs"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
@@ -34,7 +35,8 @@ type Result struct {
 	Trial
 	Played   *scenario.Scenario // the trial's, with its faults healed and perhaps with probes
 	Report   *report.Report     // nil if the run broke off
-	Problems []Problem          // the worst first
+	Apps     programs.Counts
+	Problems []Problem // the worst first
 }
 
 // Run plays a trial to the end of its faults and beyond, and judges it. If the worst that happened is lateness, it plays
@@ -73,8 +75,14 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 			h = nil
 		}
 	}()
-	h, err := sim.Run(s, sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Clients: t.Clients, Unasked: t.Unasked, Groups: t.Groups, Patience: patience, Log: log})
+	options := sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Check: true, Clients: t.Clients, Unasked: t.Unasked, Groups: t.Groups, Patience: patience, Log: log}
+	apps := programs.Set{Scenario: s, Seed: t.Seed, Log: log}
+	if t.Aim == AtApps {
+		options.Programs = apps.Start
+	}
+	net, err := sim.FromScenario(s, options)
 	if err == nil {
+		h = net.RunScenario()
 		result.Report, err = check.Judge(s, h)
 	}
 	if err != nil {
@@ -83,6 +91,11 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	}
 	for _, e := range result.Report.Examples {
 		result.found(e.Harm, e.Violation, e)
+	}
+	var findings []programs.Finding
+	findings, result.Apps = apps.Judge(net, h)
+	for _, f := range findings {
+		result.found(f.Harm, f.Kind, f.What)
 	}
 	if *result.Report.SettleS >= report.Never {
 		result.found(report.Late, "unsettled", fmt.Sprintf("the cold start had not settled after %s", sim.SettleLimit))

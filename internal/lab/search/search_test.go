@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/programs"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/long"
@@ -29,6 +30,18 @@ func TestQuickSlice(t *testing.T) {
 	})
 	if ran != quickSeeds || delivered < 20*quickSeeds {
 		t.Errorf("%d seeds ran, and delivered %d messages", ran, delivered)
+	}
+}
+
+func TestAQuickSliceOfTheApplications(t *testing.T) {
+	var all programs.Counts
+	Seeds(1, quickSeeds/3, AtApps, runtime.GOMAXPROCS(0), func(r Result) {
+		if all.Calls, all.Checked = all.Calls+r.Apps.Calls, all.Checked+r.Apps.Checked; fails(r) {
+			t.Error(r)
+		}
+	})
+	if t.Logf("%+v", all); all.Calls < 10*quickSeeds || all.Checked < all.Calls {
+		t.Error("too little was judged")
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	AtFriends             // friends that are added and removed, and restores from a backup; likewise
 	AtAlerts              // alerts among the letters, under the faults of AtMail or AtDisks; likewise
 	AtCouriers            // ends that take turns to be on, and letters that ask for couriers; likewise
+	AtApps                // calls to the applications, under the faults of AtMail, AtHistory, AtDisks or AtFriends; likewise
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
@@ -33,7 +34,7 @@ const firstWideSeed = 10_000_000
 // From this seed on, every third has its directory divided into groups, as a large network has.
 const firstGroupedSeed = 1_000_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers", "apps"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -85,6 +86,8 @@ func aimedTrial(seed uint64, aim Aim) Trial {
 		return friendsTrial(seed)
 	case AtAlerts:
 		return alertsTrial(seed)
+	case AtApps:
+		return appsTrial(seed)
 	case AtCouriers:
 		return couriersTrial(seed)
 	case AtAll:

@@ -32,6 +32,7 @@ type client struct {
 	secondWaits             bool // for that time
 
 	station       *station
+	program       Program // or nil
 	kind          scenario.Clients
 	cursors       [2]place // in the inbox, for each reader
 	outcomeCursor place
@@ -250,7 +251,7 @@ func (c *client) acknowledger() int {
 
 func (c *client) acknowledge() {
 	s, page, asked, boot := c.station, c.page, c.station.shard.now, c.station.boots
-	s.node.Ack(s.clock(), c.cursors[c.acknowledger()].cursor, func(err error) {
+	c.ack(c.cursors[c.acknowledger()].cursor, func(err error) {
 		switch {
 		case err != nil:
 			c.retry(err, func() {
