@@ -92,7 +92,12 @@ func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (a
 	if err != nil {
 		return nil, err
 	}
-	if keepUnread {
+	switch seen := r.Form.Get("seen"); {
+	case seen != "" && !keepUnread:
+		return nil, badRequest("seen goes only with keep_unread=true")
+	case seen != "":
+		return changeBook(book, func() error { return book.EraseSeen(seen) })
+	case keepUnread:
 		return changeBook(book, book.EraseRead)
 	}
 	return changeBook(book, book.Erase)
@@ -117,5 +122,12 @@ func (s *server) removeConversation(r *http.Request, book *conversation.Book) (a
 	if err != nil {
 		return nil, err
 	}
-	return changeBook(book, func() error { return book.Remove(mail.Address(person, with)) })
+	seen := r.Form.Get("seen")
+	if seen == "" {
+		return changeBook(book, func() error { return book.Remove(mail.Address(person, with)) })
+	}
+	return conversation.Call(book, func() (any, error) {
+		unsettled, err := book.RemoveSeen(mail.Address(person, with), seen)
+		return map[string]any{"ok": true, "unsettled": unsettled}, err
+	})
 }

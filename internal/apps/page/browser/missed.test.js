@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { agree, arrive, ask, fresh, moment, press, unread } from "./clinic.js";
-import { browser, complaints, goTo, inspect, kill, open, phone, say, see, voltmesh, writeTo } from "./rig.js";
+import { browser, complaints, goTo, inspect, kill, open, phone, readAll, say, see, start, voltmesh, writeTo } from "./rig.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -78,6 +78,31 @@ test("the red bar closes a photo, and an urgent row opens at its urgent message"
   );
 });
 
+test("a message that fails after an erasure, or while the page asks about that, stays in sight", async () => {
+  const page = await fresh();
+  const sayTo = (/** @type {string} */ name, /** @type {string} */ deadline) =>
+    ask("clinic", "POST", `conversations/${name}?deadline=${deadline}`, "Hello");
+  const [later, meanwhile] = [await sayTo("later", "1h"), await sayTo("meanwhile", "5s")];
+  await see(page, "#peers a", "meanwhile");
+  await erase(page, async () => {
+    while ((await ask("clinic", "GET", `sent/${meanwhile.id}`)).state !== "failed") await sleep(100);
+  });
+  await goTo(page, "Messages");
+  await see(page, "#peers a", "meanwhile", "1 failed");
+  await see(page, "#peers a", "later", "Waiting");
+  await ask("clinic", "POST", `sent/${later.id}/cancel`);
+
+  await sayTo("soon", "3s");
+  await erase(page);
+  await see(await fresh(), "#peers a", "soon", "1 failed");
+  await moment();
+  const question = page.waitForEvent("dialog").then(async (dialog) => (await dialog.accept()) ?? dialog.message());
+  await press(page, "Erase conversations");
+  assert.match(await question, /have failed, and are erased too: soon/);
+  await goTo(page, "Messages");
+  await page.locator("#peers a", { hasText: "soon" }).waitFor({ state: "detached" });
+});
+
 test("a cancelled message that never left is not called a failure", async () => {
   const page = await fresh("nobody");
   await say(page, "Hello");
@@ -121,6 +146,44 @@ test("“Safe to switch off” goes with the very tap that sends or cancels a me
   assert.equal(await page.getByText("Safe to switch off").count(), 0);
 });
 
+test("a removed conversation keeps a message that a friend may still deliver, and says when it has", async () => {
+  const page = await fresh("home");
+  agree(page);
+  await page.getByRole("button", { name: "Remove this conversation" }).press("Enter");
+  await see(page, "#compose output", "but for 1 message");
+  await see(page, ".bubble", "First", "may have arrived", "shop may still deliver it");
+  assert.deepEqual(await page.locator(".mine .body").allTextContents(), ["First"]);
+  await inspect(page, "removed-but-carried");
+  await kill("clinic");
+  await start("shop");
+  await start("home");
+  while (!(await voltmesh("home", ["inbox"])).includes("First")) await sleep(100);
+  await start("clinic");
+  await see(page, ".bubble", "First", "Delivered", "too late to cancel");
+  agree(page);
+  await page.getByRole("button", { name: "Remove this conversation" }).press("Enter");
+  await page.waitForURL(/#\/messages$/);
+});
+
+test("mail that waited for Start is not called late", async () => {
+  await voltmesh("clinic", ["send", "shop", "On time", "--wait"]);
+  await sleep(3000);
+  const page = await open("shop", phone);
+  // Nobody waits five minutes for a test, so each second of delay counts as two minutes.
+  await page.route("**/v1/conversations?*", async (route) => {
+    const json = await (await route.fetch({ timeout: 0 })).json();
+    for (const entry of json.entries) entry.delay_s = 120 * (entry.delay_s ?? 0);
+    await route.fulfill({ json });
+  });
+  await page.reload();
+  await press(page, "Start");
+  await writeTo(page, "clinic");
+  await readAll(page);
+  await see(page, ".bubble", "On time");
+  assert.doesNotMatch(await page.locator(".bubble", { hasText: "On time" }).innerText(), /late/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("with large text the tabs do not overlap, and a long name takes one line", async () => {
   const page = await fresh();
   await page.evaluate(() => document.documentElement.style.setProperty("font-size", "200%"));
@@ -138,7 +201,7 @@ test("a small screen counts the bulletins that it has no room for", async () => 
   const ids = [];
   for (const text of ["Leave the shore now, and go up to the school", "Boil all water before you drink it", "The bridge is closed"])
     ids.push(await voltmesh("clinic", ["bulletin", text]));
-  const page = await open("clinic", { ...phone, viewport: { width: 360, height: 640 } });
+  const page = await open("home", { ...phone, viewport: { width: 360, height: 640 } });
   await see(page, "#more-bulletins", "3 bulletins above, 3 unread");
   await inspect(page, "three-bulletins");
   await page.getByRole("button", { name: "I have read it" }).first().press("Enter");
@@ -148,7 +211,7 @@ test("a small screen counts the bulletins that it has no room for", async () => 
 });
 
 test("a bulletin can be withdrawn when the rate allows no other", async () => {
-  const [page, home] = [await fresh(), await open("clinic", phone)];
+  const [page, home] = [await fresh(), await open("home", phone)];
   let id = await voltmesh("clinic", ["bulletin", "Wrong"]);
   await assert.rejects(async () => {
     for (let i = 0; i < 20; i++) id = await voltmesh("clinic", ["bulletin", "Wrong again", "--replace", id]);

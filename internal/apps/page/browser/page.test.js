@@ -342,7 +342,7 @@ test("emptying the inbox loses no message that nobody has seen", async () => {
   await page.context().close();
 });
 
-test("emptying the inbox keeps the conversations, and erasing them does not", async () => {
+test("emptying the inbox keeps the conversations, and erasing them keeps only what waits", async () => {
   laptop.on("dialog", (dialog) => dialog.accept());
   assert.match(await voltmesh(home, ["inbox"]), /harbor/);
   // The inbox is emptied only of what has been read.
@@ -364,6 +364,9 @@ test("emptying the inbox keeps the conversations, and erasing them does not", as
   await laptop.getByRole("button", { name: "Erase conversations" }).click();
   await see(laptop, "#erase output", "erased");
   await goTo(laptop, "Messages");
+  await laptop.locator("#peers li:only-child a", { hasText: "farm-3" }).click();
+  await see(laptop, ".bubble:only-child", "road", "Waiting");
+  await laptop.getByRole("button", { name: "Remove this conversation" }).press("Enter");
   await laptop.locator("#peers a").last().waitFor({ state: "detached" });
   assert.equal(await laptop.locator("#peers a").count(), 0);
 });

@@ -40,6 +40,9 @@ export function noteCursor(cursor) {
   latestCursor = cursor;
 }
 
+/** Says how far the page has shown the conversations. */
+export const lastCursor = () => latestCursor;
+
 /** @returns {Draft[]} oldest first */
 export function drafts() {
   const names = Object.keys(localStorage).filter((name) => name.startsWith("draft "));

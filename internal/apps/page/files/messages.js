@@ -9,7 +9,7 @@ import { call, cancel, cancelSeconds, changes, isPerson, parseName } from "./api
 import { book, markRead, wasSentAgain } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, hadCouriers, mayAskCouriers } from "./couriers.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
-import { cancelDraft, draftEvents, drafts, forget, replaced, save, send } from "./drafts.js";
+import { cancelDraft, draftEvents, drafts, forget, lastCursor, replaced, save, send } from "./drafts.js";
 import { showList } from "./list.js";
 import { breakable, startOf } from "./long.js";
 import { outbox, outboxIsWhole } from "./outbox.js";
@@ -401,12 +401,16 @@ photo.addEventListener("change", () =>
 part("remove").addEventListener("click", () =>
   attempt("compose", async () => {
     const name = peer;
-    if (!confirm(`Remove the conversation with ${name}, for every device? Waiting messages are cancelled, and unread ones stay.`)) return;
+    const stays = "Waiting messages are cancelled. Any that may arrive all the same stay here, and so do unread ones.";
+    const cursor = encodeURIComponent(lastCursor());
+    if (!confirm(`Remove the conversation with ${name}, for every device? ${stays}`)) return;
     for (const { key, stopped, confirmed, unentered } of drafts().filter(({ to }) => to === name))
       (stopped || (confirmed && !unentered) ? forget : cancelDraft)(key);
     removing = true;
-    await call("DELETE", `conversations/${name}`).finally(() => (removing = false));
+    /** @type {{ unsettled?: number }} */
+    const { unsettled } = await call("DELETE", `conversations/${name}?seen=${cursor}`).finally(() => (removing = false));
     localStorage.removeItem(`typed ${name}`);
+    if (unsettled) throw new Error(`it is removed, but for ${count(unsettled, "message")} whose outcome you have yet to see`);
     location.hash = "#/messages";
   }),
 );

@@ -2,9 +2,9 @@
 
 /** @import { Status } from "../types.js" */
 import { call } from "./api.js";
-import { book } from "./book.js";
+import { book, isFailure } from "./book.js";
 import { attempt, button, count, explain, make, onSubmit, part, update, warn } from "./dom.js";
-import { drafts, forget } from "./drafts.js";
+import { drafts, forget, lastCursor } from "./drafts.js";
 import { span } from "./words.js";
 
 /** The node may have to go through its whole inbox. */
@@ -90,9 +90,13 @@ onSubmit("free", async () => {
 });
 
 onSubmit("erase", async () => {
-  if (!confirm("Erase all conversations, for every device? Unread messages stay. This cannot be undone.")) return;
-  await call("DELETE", "conversations?keep_unread=true");
+  const cursor = encodeURIComponent(lastCursor());
+  const failures = [...book.threads.values()].flat().filter(isFailure);
+  const names = new Set([...failures.map((each) => each.with), ...drafts().flatMap(({ stopped, to }) => (stopped ? [to] : []))]);
+  const failed = names.size > 0 ? `\n\nMessages to these names have failed, and are erased too: ${[...names].join(", ")}.` : "";
+  if (!confirm(`Erase all conversations, for every device? Unread and waiting messages stay. This cannot be undone.${failed}`)) return;
+  await call("DELETE", `conversations?keep_unread=true&seen=${cursor}`);
   for (const { key, stopped } of drafts()) if (stopped) forget(key);
   for (const name of Object.keys(localStorage)) if (name.startsWith("typed ")) localStorage.removeItem(name);
-  return "The conversations are erased, but for any unread messages.";
+  return "The conversations are erased, but for any unread messages, and any that were waiting.";
 });
