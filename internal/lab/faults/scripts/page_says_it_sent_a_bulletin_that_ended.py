@@ -1,18 +1,16 @@
 """BU1, P1: a bulletin that the page says it has sent spreads to every node.
 
-The office sends a bulletin for an hour from its page, in Chromium. The node is paused for 15 s, so the page says that it does not answer. The bulletin then goes out and
+The office sends a bulletin for an hour from its page, in Chromium. The answer is lost, so the page says that the node does not answer. The bulletin goes out and
 shows, so nobody presses again. Its text stays in the form. Both nodes are off for two hours, by their clocks, and it ends. At the next tide, the office presses "Warn everyone" in the same tab.
 
 Right: the home has a bulletin in force, or the page says that nothing was sent.
-FAULT_CONTROL=1 does not pause the node. It needs chromium.
+FAULT_CONTROL=1 loses no answer. It needs chromium.
 """
-import signal
-
 from handrig import Node, befriend, private_namespaces, until, verdict
 
 private_namespaces()
 from clocks_rig import start_at
-from doors_rig import CONTROL, Browser, authority, soon, stop, up
+from doors_rig import CONTROL, Browser, authority, need, soon, stop, up
 
 office, home = Node("office"), Node("home")
 befriend(office, home)
@@ -37,10 +35,16 @@ def in_force() -> int:
     return len(home.call("/v1/bulletins")[1].get("in_force", []))
 
 
-if not CONTROL:
-    office.process.send_signal(signal.SIGSTOP)
+if not CONTROL:  # a paused node would do too, but it sometimes drops a request that the browser has given up
+    page.value("""{ const real = window.fetch;
+        window.fetch = async (url, options) => {
+            const answer = await real(url, options);
+            if (options?.method !== 'POST' || !String(url).includes('bulletins')) return answer;
+            window.fetch = real;
+            throw new DOMException('signal timed out', 'TimeoutError');
+        } }""")
 warn()
-office.process.send_signal(signal.SIGCONT)
+need(CONTROL or "The node has it" not in said(), "the answer is lost")
 soon(40, in_force, "the first bulletin arrives")
 for node in (office, home):
     stop(node)
