@@ -163,12 +163,10 @@ func (d Door) RoomFor(offer *mail.Offer, need maillog.Need, spare int) error {
 	return d.o.roomPast(offer, need, spare)
 }
 
-// Release answers the offers to those names that wait for the Author, as it is about to accept later mail for them.
+// Release answers the offers to those names that are held or staged, as the Author is about to accept later mail for them.
 func (d Door) Release(now time.Duration, names []identity.Name) {
 	for _, name := range names {
-		if waiting := d.o.held.byName[name]; len(waiting) > 0 && waiting[0].behind {
-			d.o.answerHeld(now, name)
-		}
+		d.o.answerHeld(now, name)
 		d.o.writeStagedTo(now, name)
 	}
 }
