@@ -19,6 +19,8 @@
 **Measured** in the simulator, on 800 seeds from 6400000 of each of seven aims, with the judge unchanged. Failing seeds rose from 11 to 15, and none of the new ones was a loss or a wrong answer.
 One was the alert's cancel. In the other three (6400128 and 6400324 of `disks`, 6400598 of `alerts`) every friend of the sender had a failing disk, which is the rule's own wait. The judge now asks for a friend that can write at both ends, where it asked only at the destination.
 
+Of 1,000 further seeds of each aim from 6500000, one is late by this rule: 6500073 of `alerts`. There the friend fails just as outcomes are written. They cannot be shown after a restart, and the list, which keeps the log's order, holds back mail to the node itself behind them. Both waits are true, and are known issues.
+
 **Cost.** Behind friends that all cannot write, mail arrives but none is called `delivered`. It is `unconfirmed` from its deadline on, and fills the outbox until then.
 
 **Left.** A full friend stores only the outcome's mark. That names up to 64 delivered letters and no expired one: `TestExpiredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks`.

@@ -156,3 +156,27 @@ func TestExpiredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T)
 	w.lose("home", w.Wipe)
 	w.become(0, before, id)
 }
+
+func TestACancelledAlertIsNotPendingWhileItsOutcomeHasNoCopy(t *testing.T) {
+	t.Parallel()
+	w, a := twoTowns(t, 1, 1, 10_000), urgentAlert("flood", 0)
+	w.startAlert(a)
+	w.within(resumption, "the alert to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread > 0 })
+	w.SetDiskFailing("h1", true)
+	w.Run(resumption)
+	w.clinicBecomes(0, a.ID, "pending")
+	w.cancelAlert(a.ID)
+	w.clinicBecomes(0, a.ID, "unconfirmed")
+	w.SetDiskFailing("h1", false)
+	w.clinicBecomes(resumption, a.ID, "unconfirmed", "delivered")
+}
+
+func TestMailToTheNodeItselfIsListedBehindAnOutcomeThatHasNoCopy(t *testing.T) {
+	knownissue.Expect(t, "The list of outcomes can wait for a friend")
+	w, _, _ := withheld(t, "fails", time.Hour)
+	id := w.accept(labelled("home", "to itself", 0)).ID
+	w.Run(resumption)
+	if list, _, err := w.Node("home").Outcomes(w.Now(), "", 10); len(list) != 1 || list[0].ID != id {
+		t.Error(list, err)
+	}
+}
