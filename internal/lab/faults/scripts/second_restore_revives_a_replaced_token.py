@@ -33,7 +33,9 @@ def back_up_replace_and_restore(new: str) -> tuple[str, int]:
     clinic.start()
     time.sleep(10)
     settle(clinic)
-    return old, ask(clinic, "GET", "/v1/inbox", token=old)[0]
+    codes: list[int] = []  # a node that finds its token revoked starts again with a new one, and answers 503 meanwhile
+    until(10, lambda: codes.append(ask(clinic, "GET", "/v1/inbox", token=old)[0]) or codes[-1] != 503)
+    return old, codes[-1]
 
 
 need(back_up_replace_and_restore("the-second-token-of-the-clinic")[1] == 401, "the first restore writes a new token")
