@@ -66,5 +66,5 @@ package mail
 // Unmeasured time. Small differences between links' two directions add up along a path. A courier's wrong clock makes a
 // letter fail early only if an end's clock is wrong too.
 //
-// Earlier releases. The node's own name in an alert of 843aa44 can end as unknown. Across 891f273, an age leaves out the
-// shorter wait if both the question and the letter are held up. With ask_first = false, a fast clock can hide a wait there.
+// Earlier releases. The node's own name in an alert of 843aa44 can end as unknown. A bulletin's age does not say that it
+// may be wrong if 0c78beb7 sent it again after a lost disk, or took it over a link that is seconds slower one way.

@@ -97,7 +97,7 @@ func (p *Past) Inbox(now time.Duration, after string, limit int) ([]mail.Message
 		_, _, r := readHead(data)
 		_, tag, m := readEntry(r)
 		m.ID, m.Body = letter.ID(m.From, none, tag), slices.Clone(m.Body)
-		m.Age = max(0, p.log.Clock(now)-p.convertedAt) // format 1 kept no times
+		m.Age, m.AgeIs = max(0, p.log.Clock(now)-p.convertedAt), wire.Estimated // format 1 kept no times
 		m.Entry = e.mark.Entry()
 		mayBeLate := e.late || p.log.Import.CaughtUp() // or else it has always been listed first
 		m.Recovered = e.passed || e.late && (p.acked.Beyond(e.at) || c.saved.Beyond(e.at)) || mayBeLate && p.behind.HasHadAny(now, c.later, m.From)

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
@@ -13,64 +12,60 @@ const (
 	ageWithin    = time.Second
 	longestOff   = 40 * 24 * time.Hour // that a node counts
 	longestStart = 10 * time.Second    // for which it waits for a friend
-	unmended     = 3 * time.Second     // a smaller error is left alone
 	drift        = 50
+	vouchedShare = 20 // friends time a restart to within ageWithin, and this part of an age
 )
 
-// checkAge checks that a read dates its message between the offer and its answer. A node that kept it through a
-// restart may be out by what its clock has hidden, and by no more.
+// A leeway is by how much an age may be too high, or too low.
+type leeway struct{ older, younger time.Duration }
+
+// checkAge checks that a read dates its message between the offer and its answer. An age that says "at least" may only be
+// too low, and only if clocks or links have hidden some time. An estimate may be out either way, by what those have hidden.
 func (j *judge) checkAge(row int, read history.Read) {
-	m, r := &j.messages[row], j.s.Traffic[row]
+	m := &j.messages[row]
 	accepted, latest := read.At-read.Age, read.At
 	if m.answer == history.Accepted {
 		latest = max(m.answered, m.repeated)
 	}
-	within := func(older, younger time.Duration) bool {
-		return m.offered-ageWithin-older <= accepted && accepted <= latest+ageWithin+younger
+	within := func(l leeway) bool {
+		return m.offered-ageWithin-l.older <= accepted && accepted <= latest+ageWithin+l.younger
 	}
+	if read.AgeIs != history.Exact {
+		j.r.Counts["ages_"+read.AgeIs.String()]++
+	}
+	if read.Age == 0 || within(leeway{}) {
+		return
+	}
+	vouched, hidden := j.ageLeeways(j.s.Traffic[row], m.offered, read.At)
 	switch {
-	case read.Age == 0 || within(0, 0):
-	case within(j.ageSlack(r, m.offered, read.At)):
+	case within(vouched):
+	case read.AgeIs == history.AtLeast && hidden != leeway{} && within(leeway{vouched.older, read.At}),
+		read.AgeIs == history.Estimated && within(hidden):
 		j.limit(report.UnmeasuredTime)
 	default:
-		j.falseState(row, report.Wrong, read.At, "read %s with the age %s", moment(read.At), read.Age)
+		j.falseState(row, report.Wrong, read.At, "read %s with the age %s, given as %s", moment(read.At), read.Age, read.AgeIs)
 	}
 }
 
-func (j *judge) ageSlack(r scenario.Row, first, last time.Duration) (older, younger time.Duration) {
+// ageLeeways returns the error that friends cannot see in the ends' restarts, and all that clocks and links can have hidden.
+func (j *judge) ageLeeways(r scenario.Row, first, last time.Duration) (vouched, hidden leeway) {
 	for node := range j.lives {
-		if l := &j.lives[node]; node != r.From && node != r.To && !r.Couriers || !l.stepsBetween(dawn, last+1) {
+		l := &j.lives[node]
+		if node != r.From && node != r.To && !r.Couriers || !l.stepsBetween(dawn, last+1) {
 			continue
 		}
-		early, late := j.lives[node].deadlineSlack(first, last, longestOff)
+		early, late := l.deadlineSlack(first, last, longestOff)
 		if early+late > 0 { // a friend that corrects it errs towards too young
-			younger += longestStart + last/drift
+			late += longestStart + last/drift
 		}
-		if node == r.To && j.witnessed(node, first, last, false) || node == r.From && j.witnessed(node, first, last, true) {
-			early, late = min(early, unmended+last/drift), 0
-		}
-		older, younger = older+early, younger+late
+		unseen := ageWithin + (last-first)/vouchedShare
+		vouched = leeway{vouched.older + min(early, unseen), vouched.younger + min(late, unseen)}
+		hidden = leeway{hidden.older + early, hidden.younger + late}
 	}
-	return older, younger
-}
-
-// witnessed reports whether a node kept its disk between two times, and had the same run of some friend in reach in each of
-// its own. A sender must have had it from each start on, since the letter may leave at any time.
-func (j *judge) witnessed(node int, first, last time.Duration, sender bool) bool {
-	l := &j.lives[node]
-	return l.lost(first, last) > last && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
-		from, until := first-resumeWithin, forever
-		for _, off := range l.off {
-			if off.To < first || off.From > last {
-				continue
-			}
-			if !j.couldCopy(node, e, resumeWithin, from, min(until, off.From)) {
-				return false
-			}
-			if from = off.To; sender {
-				until = min(from, last) + resumeWithin
-			}
+	for _, f := range j.s.Faults {
+		if f.Action == scenario.Disturb && f.At <= last { // a link is taken to be as quick both ways
+			hidden = leeway{hidden.older + f.Air.Delay/2, hidden.younger + f.Air.Delay/2}
 		}
-		return j.lives[e.Friend].absent.UpThrough(first-resumeWithin, last) && j.couldCopy(node, e, resumeWithin, from, min(until, max(last, min(from, last)+resumeWithin)))
-	})
+	}
+	return vouched, hidden
 }

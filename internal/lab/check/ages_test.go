@@ -8,9 +8,12 @@ import (
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
-func TestAnAgeIsRightUnlessAClockWasSet(t *testing.T) {
+func TestAnAgeIsRightUnlessItSaysOtherwise(t *testing.T) {
 	aged := func(r run, age float64) {
 		r.send(1, 0, 2).deliver(11, func(read *history.Read) { read.Age = sec(age) })
+	}
+	flagged := func(r run, age float64, as history.Accuracy) {
+		r.send(1, 0, 2).deliver(11, func(read *history.Read) { read.Age, read.AgeIs = sec(age), as })
 	}
 	stepWhileOff := func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute) }
 	runCases(t, map[string]func(run){
@@ -29,8 +32,14 @@ func TestAnAgeIsRightUnlessAClockWasSet(t *testing.T) {
 			r.step(21, 0, time.Minute)
 			aged(r, 70)
 		},
-		"false_status: a friend stayed on": func(r run) { stepWhileOff(r); aged(r, 70) },
-		"ok: its friend was off too":       func(r run) { stepWhileOff(r); r.outage(scenario.Kill, 1, 3, 9); aged(r, 70) },
-		"ok: its friend came late":         func(r run) { stepWhileOff(r); r.outage(scenario.Cut, 0, 3, 10); aged(r, 70) },
+		"false_status: a friend stayed on":          func(r run) { stepWhileOff(r); aged(r, 70) },
+		"false_status: its friend was off too":      func(r run) { stepWhileOff(r); r.outage(scenario.Kill, 1, 3, 9); aged(r, 70) },
+		"false_status: its friend came late":        func(r run) { stepWhileOff(r); r.outage(scenario.Cut, 0, 3, 10); aged(r, 70) },
+		"ok: an estimate":                           func(r run) { stepWhileOff(r); flagged(r, 70, history.Estimated) },
+		"false_status: an estimate beyond the step": func(r run) { stepWhileOff(r); flagged(r, 80, history.Estimated) },
+		"false_status: an estimate with no cause":   func(r run) { flagged(r, 12, history.Estimated) },
+		"false_status: at least, with no cause":     func(r run) { flagged(r, 4, history.AtLeast) },
+		"ok: at least":                              func(r run) { stepWhileOff(r); flagged(r, 4, history.AtLeast) },
+		"false_status: at least, and too high":      func(r run) { stepWhileOff(r); flagged(r, 70, history.AtLeast) },
 	})
 }

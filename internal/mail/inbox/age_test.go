@@ -6,7 +6,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
@@ -28,7 +27,7 @@ func (s *script) startWithout(friends string) {
 
 func (s *script) takesFrom(sender identity.Name, n uint64) (at time.Duration) {
 	at = s.Now
-	s.in.Receive(at, &post.Datagram{From: sender}, &letter.Request{Era: s.Log.Era(), Items: []letter.Item{take(n, 0)}})
+	s.in.Receive(at, &post.Datagram{From: sender}, &letter.Request{Era: s.Log.Era(), Rated: true, Items: []letter.Item{take(n, 0)}})
 	s.Wait(time.Minute)
 	return at
 }
@@ -93,7 +92,7 @@ const decades = 40 * 365 * 24 * time.Hour
 type steps map[string]time.Duration
 
 // lateAge has the node take a letter, lose its disk, stay off for a time and give up its friends. They bring the letter
-// back later. It returns the age that the letter then shows, and the true one.
+// back later. It returns the age that the letter then shows, which must be right or say otherwise, and the true one.
 func lateAge(t *testing.T, set steps, off time.Duration, friendsStayOn bool) (shown, truly time.Duration) {
 	t.Helper()
 	s := newScript(t)
@@ -118,10 +117,14 @@ func lateAge(t *testing.T, set steps, off time.Duration, friendsStayOn bool) (sh
 		if len(list) != 2 || string(list[0].Body) != "1" {
 			t.Fatal(set, list, err)
 		}
+		over := list[0].Age - (s.Now - taken)
+		if accuracy := list[0].AgeIs; over > time.Second && accuracy != wire.Estimated || over < -time.Second && accuracy == wire.Exact {
+			t.Errorf("%v: an age that is %s too high is given as %q", set, over, accuracy)
+		}
 		return list[0].Age
 	}
 	shown, truly = age(), s.Now-taken
-	if s.restart(); (age() - shown - (s.Now - taken - truly)).Abs() > time.Second {
+	if s.restart(); (age()-shown-(s.Now-taken-truly)).Abs() > time.Second && wire.Plausible(s.Log.Wall()) {
 		t.Errorf("%v: a restart takes the age from %s to %s", set, shown, age())
 	}
 	return shown, truly
@@ -185,7 +188,21 @@ func TestAnAgeOutlastsARestartWithNoDate(t *testing.T) {
 	}
 }
 
-func TestARestartWithNoDateTakesNothingFromAnAge(t *testing.T) {
-	knownissue.Expect(t, "A restart with a wrong clock can falsify ages")
-	lateAgesAreRight(t, true, steps{afterTheLoss: -decades})
+func TestAnAgeThatARestartWithNoDateHasCutSaysSo(t *testing.T) {
+	s := newScript(t)
+	s.Own.Ahead = -decades
+	taken := s.Now
+	s.in.Receive(taken, &post.Datagram{From: "far"}, &letter.Request{Era: s.Log.Era(), Rated: true, Items: []letter.Item{take(1, 0)}})
+	for _, want := range []wire.Accuracy{wire.Exact, wire.AtLeast, wire.AtLeast} {
+		s.Wait(time.Hour)
+		list, err := s.in.Read(s.Now, new(feed.Cursor), new(feed.Names), 1)
+		if len(list) != 1 || list[0].AgeIs != want || list[0].Age > s.Now-taken {
+			t.Fatalf("after %s: %+v, %v", s.Now-taken, list, err)
+		}
+		s.restart()
+	}
+}
+
+func TestLateMailWithNoDateHasTheRightAgeOrSaysSo(t *testing.T) {
+	lateAge(t, steps{afterTheLoss: -decades}, time.Hour, true)
 }

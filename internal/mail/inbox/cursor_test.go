@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // No friend has any of the lost branch, so only the cursor shows that there was one.
@@ -20,7 +21,7 @@ func readAcrossALostBranch(t *testing.T, restart bool) {
 	s := newScript(t)
 	write := func(bodies string) {
 		for i := range bodies {
-			s.in.TakeOwn(s.Now, 0, s.Log.Append(s.Now, []byte{0xff}).Mark, letter.Tag{}, &mail.Offer{Body: []byte{bodies[i]}})
+			s.in.TakeOwn(s.Now, 0, wire.Exact, s.Log.Append(s.Now, []byte{0xff}).Mark, letter.Tag{}, &mail.Offer{Body: []byte{bodies[i]}})
 		}
 		s.Wait(time.Minute)
 	}

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // An entry can turn up after its reader has gone on without it. It must then be dropped or come out of order, so it comes,
@@ -130,10 +131,10 @@ func (in *Inbox) recovered(v *verdict, brought, reader, acked *feed.Trail) bool 
 		!reader.KnownFrom(in.log, v.Key) || !acked.KnownFrom(in.log, v.Key)
 }
 
-// straddles reports whether an entry's letter, at that age, is older than the last catch-up. If all records of this term
+// straddles reports whether an entry's letter may be older than the last catch-up. If all records of this term
 // are lost, a disk from before it may still have the letter.
-func (in *Inbox) straddles(now time.Duration, v *verdict, age time.Duration) bool {
-	return in.log.Past.HasCaughtUp() && (v.Key.Term < in.log.Term() || age >= in.log.Age(now))
+func (in *Inbox) straddles(now time.Duration, v *verdict, m *mail.Message) bool {
+	return in.log.Past.HasCaughtUp() && (v.Key.Term < in.log.Term() || m.Age >= in.log.Age(now) || m.AgeIs == wire.AtLeast)
 }
 
 // named reports whether a cursor names a message, and otherwise adds it. A recovered one drops no name, as that may be of

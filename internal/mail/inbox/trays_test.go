@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // fillTrays gives each of so many people so many letters, and returns the first one's status.
@@ -15,7 +16,7 @@ func (s *script) fillTrays(people, letters, size int) mail.TrayStatus {
 		s.in.TrayOf = func(time.Duration, string, time.Duration, letter.Postmark) (mail.Tray, bool) {
 			return mail.MaxTray - mail.Tray(n%people), true
 		}
-		s.in.TakeOwn(s.Now, 0, nth(uint64(n+1)), letter.Tag{}, &mail.Offer{Body: make([]byte, size), Fields: mail.Fields{Person: "ana"}})
+		s.in.TakeOwn(s.Now, 0, wire.Exact, nth(uint64(n+1)), letter.Tag{}, &mail.Offer{Body: make([]byte, size), Fields: mail.Fields{Person: "ana"}})
 		s.Wait(time.Millisecond)
 	}
 	return s.in.DescribeTray(mail.MaxTray)

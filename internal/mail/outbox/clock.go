@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 const (
@@ -46,6 +47,15 @@ func (c *theirClock) narrow(now, least, most time.Duration) {
 // fresh reports whether there is a reading, and the clocks cannot have drifted a second from it.
 func (c *theirClock) fresh(now time.Duration) bool {
 	return c.ahead != 0 && (now-c.at)/drift < time.Second
+}
+
+// wayAccuracy is that of the time which [queue.leftAt] lets the destination add to an age. The links' date assumes that each
+// is as quick both ways, so only the round trip is sure.
+func (q *queue) wayAccuracy(now time.Duration) wire.Accuracy {
+	if c := &q.theirClock; !q.goesByDay(now) {
+		return wire.AccuracyOf(-c.ahead, -c.most, -c.least, wire.AgeSlack-dateSlack) // the further ahead, the shorter the way
+	}
+	return wire.Exact // the destination takes it only if both the dates and the links show that it was not held up
 }
 
 // goesByDay reports whether letters skip their question with no reading of the destination's clock.

@@ -55,6 +55,7 @@ type answer struct {
 		Recovered  bool
 		Couriers   []string
 		AgeS       float64 `json:"age_s"`
+		AgeIs      string  `json:"age_is"`
 		WaitingFor string  `json:"waiting_for"`
 	}
 	Results []struct {

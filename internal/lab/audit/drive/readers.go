@@ -86,7 +86,7 @@ func (b *inbox) read(ctx context.Context, wait time.Duration) int {
 		b.Reads = append(b.Reads, record.Read{
 			Begun: begun, At: page.at, Node: b.node.name, Reader: b.reader, From: m.From, ID: m.ID,
 			Digest: record.Digest(m.Body), Hops: m.Hops, Urgent: m.Urgent, Age: time.Duration(m.AgeS * float64(time.Second)),
-			Recovered: m.Recovered, Warned: b.warned,
+			AgeIs: m.AgeIs, Recovered: m.Recovered, Warned: b.warned,
 		})
 		if b.reader > 0 {
 			b.seen[m.ID] = true

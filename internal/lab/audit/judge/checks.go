@@ -52,7 +52,7 @@ var (
 	staysClosed     = check(Wrong, "8", "a node that lost its disk serves only once every friend can have answered")
 	oneIDForAKey    = check(Wrong, "API", "a key has one id, and an id one message")
 	markIsTrue      = check(Wrong, "API", "a message is recovered only if its destination has opened without mail that it had taken")
-	labelsFit       = check(Wrong, "API", "a message is urgent if it was sent so, and no older than its offer")
+	labelsFit       = check(Wrong, "API", "a message is urgent if it was sent so, and is as old as its offer unless it says otherwise")
 	sentAgrees      = check(Wrong, "API", "/v1/sent and /v1/outbox agree with /v1/outcomes")
 	outboxIsWhole   = check(Wrong, "API", "/v1/outbox lists all that is not settled")
 	noStrayOutcome  = check(Wrong, "API", "every outcome belongs to an offer")

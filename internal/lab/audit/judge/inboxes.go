@@ -3,6 +3,7 @@ package judge
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
 )
@@ -21,7 +22,7 @@ func (j *judge) checkReads() {
 			j.found(refusedStaysOut, "%s arrived at %s, when no offer can have been taken", f, at(r.At))
 		case r.Hops > maxHops || r.Hops < j.distance(f.From, f.To):
 			j.found(hopsFit, "%s took %d hops, for a distance of %d", f, r.Hops, j.distance(f.From, f.To))
-		case r.Urgent != f.Urgent || r.Age < 0 || r.Age > r.At-f.taken+failWithin:
+		case r.Urgent != f.Urgent || r.Age < 0 || r.Age > r.At-f.taken+failWithin || r.AgeIs == "" && 0 < r.Age && r.Age < f.leastAge(r):
 			j.found(labelsFit, "%s was read at %s with the age %s, and urgent is %v", f, at(r.At), r.Age, r.Urgent)
 		case r.Recovered && !j.explainsMark(f, r.At):
 			j.found(markIsTrue, "%s was marked as recovered at %s", f, at(r.At))
@@ -39,6 +40,17 @@ func (j *judge) checkReads() {
 	for i := range j.fates {
 		j.fates[i].arrived = min(j.fates[i].arrived, j.said(&j.fates[i], "delivered"))
 	}
+}
+
+// leastAge is the lowest age that a read may give without saying that it may be wrong.
+func (f *fate) leastAge(r record.Read) time.Duration {
+	age := r.Begun - f.taken
+	for _, c := range f.Calls { // any of them may be the one that counts
+		if c.Begun < r.At && (c.Doubtful() || c.Status == http.StatusAccepted) {
+			age = min(age, r.Begun-c.Done)
+		}
+	}
+	return age - failWithin - age/20
 }
 
 // forgottenAtAllEnds reports whether a letter was offered again, by a time, when neither end can have had a record of it.

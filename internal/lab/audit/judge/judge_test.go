@@ -64,6 +64,7 @@ var plants = []struct {
 	{hopsFit, func(s script) { s.send(1, 9).deliver(2).Reads[0].Hops = 1 }},
 	{sealed, func(s script) { s.send(1, 9).deliver(2).Sightings = []record.Sighting{{Node: "b"}} }},
 	{inOrder, func(s script) { first := s.send(1, 9); s.send(2, 9).deliver(3); first.deliver(4) }},
+	{labelsFit, func(s script) { s.send(1, 99).deliver(20).Reads[0].Age = sec(1) }},
 	{markIsTrue, func(s script) { s.send(1, 9).deliver(2).Reads[0].Recovered = true }},
 	{markIsTrue, func(s script) { s.restart("c", 2, "wipe"); s.send(1, 9).deliver(4).Reads[0].Recovered = true }},
 	{markIsTrue, func(s script) {

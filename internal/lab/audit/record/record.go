@@ -127,8 +127,9 @@ type Read struct {
 	Hops           int
 	Urgent         bool `json:",omitempty"`
 	Age            time.Duration
-	Recovered      bool `json:",omitempty"`
-	Warned         bool `json:",omitempty"` // this reader has had lost_place
+	AgeIs          string `json:",omitempty"`
+	Recovered      bool   `json:",omitempty"`
+	Warned         bool   `json:",omitempty"` // this reader has had lost_place
 }
 
 // A State is what a sender said of a message: pending, delivered, or the reason of its failure.
