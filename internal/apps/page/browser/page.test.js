@@ -212,7 +212,7 @@ test("two nodes become friends by their pages", async () => {
 
 test("without the token the page shows nothing, and a wrong link does no harm", async () => {
   const stranger = await open(home, phone, (link) => `${link}x`);
-  await see(stranger, "#unlock output", "not the node's token");
+  await see(stranger, "#unlock output", "does not open this node");
   assert.doesNotMatch(await stranger.content(), /home-12/);
   await inspect(stranger, "phone-locked");
   await stranger.getByLabel("Link or token").fill(link);

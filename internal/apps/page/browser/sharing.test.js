@@ -38,7 +38,7 @@ test("a link that fails shows nobody's mail, and can be tried again", async () =
   await see(page, "#name", "ben@");
   await page.goto("about:blank");
   await page.goto(`${ana}x`);
-  await see(page, "#unlock output", "not the node's token");
+  await see(page, "#unlock output", "does not open this node");
   await page.reload();
   await see(page, "#unlock");
 });

@@ -124,7 +124,7 @@ async function redeem(ticket) {
 export async function signIn(text) {
   const given = tokenIn(text);
   let token = given;
-  const wrong = new Error("this is not the node's token");
+  const wrong = new Error("this link does not open this node, or no longer does: ask for a new one");
   if (!/^[!-~]+$/.test(token)) throw wrong;
   try {
     if (isTicket(given)) token = await redeem(given);
