@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"runtime"
 	"slices"
 	"strings"
@@ -87,7 +88,7 @@ func uplinkCommand() *cobra.Command {
 }
 
 // A starter makes the network for one play.
-type starter func(s *scenario.Scenario, seed uint64, log *thin.Log) (thin.Network, error)
+type starter func(s *scenario.Scenario, seed uint64, seen *thin.Log) (thin.Network, error)
 
 // playsCommand makes each play on a network of its own, for each seed.
 func playsCommand(name, short string, plays []string, setUp func() (thin.Setup, error)) *cobra.Command {
@@ -101,8 +102,8 @@ func playsCommand(name, short string, plays []string, setUp func() (thin.Setup, 
 		if err := errors.Join(err, seeds.check(), checkPlays(plays, options)); err != nil {
 			return err
 		}
-		start, atOnce := starter(func(s *scenario.Scenario, seed uint64, log *thin.Log) (thin.Network, error) {
-			return thin.Simulate(s, sim.Options{Seed: seed, Unasked: unasked}, log)
+		start, atOnce := starter(func(s *scenario.Scenario, seed uint64, seen *thin.Log) (thin.Network, error) {
+			return thin.Simulate(s, sim.Options{Seed: seed, Unasked: unasked}, seen)
 		}), runtime.GOMAXPROCS(0)
 		mode, span, patience := "simulated", 20*time.Minute, 30*time.Minute
 		if real {
@@ -115,11 +116,15 @@ func playsCommand(name, short string, plays []string, setUp func() (thin.Setup, 
 		fmt.Fprintf(cmd.OutOrStdout(), "%d nodes, %s; %s; measured for %s.\n", len(setup.Nodes), mode, &setup.Media[0], options.Span)
 		results, group := make([]thin.Result, len(plays)*seeds.count), errgroup.Group{}
 		group.SetLimit(atOnce)
+		progress := log.New(cmd.ErrOrStderr(), "", 0)
 		for i := range results {
 			group.Go(func() (err error) {
 				o := options
 				o.Seed = seeds.first + uint64(i%seeds.count)
-				results[i], err = thin.Play(plays[i/seeds.count], setup, o, func(log *thin.Log) (thin.Network, error) { return start(setup.Scenario, o.Seed, log) })
+				results[i], err = thin.Play(plays[i/seeds.count], setup, o, func(seen *thin.Log) (thin.Network, error) { return start(setup.Scenario, o.Seed, seen) })
+				if real && err == nil && len(results) > 1 { // the others may take minutes more
+					progress.Printf("So far, %s with seed %d: %s", plays[i/seeds.count], o.Seed, results[i].Text)
+				}
 				return err
 			})
 		}

@@ -76,4 +76,12 @@ func TestMailThatMustCrossAThinLinkIsTimedApart(t *testing.T) {
 		"later": {got.CrossingLater.P99Ms, new(3000.0)}, "clear": {got.Clear.P99Ms, new(200.0)},
 		"use": {got.Channels[0].Later.Use, new(0.25)}, "control": {got.All.Later.ControlUse, new(0.025)}, "bytes": {got.BytesPerCrossing, new(600.0)},
 	})
+
+	r = line(2)
+	r.share(0)
+	r.send(30, 0, 1).deliver(31)
+	r.h.Measures.Channels = make([][3]report.Air, 1)
+	if got := r.expect(t).Thin; got.BytesPerCrossing != nil || got.All.Later.Use != nil {
+		t.Errorf("a run that ends in its first minute has %+v", got)
+	}
 }

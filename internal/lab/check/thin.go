@@ -83,10 +83,10 @@ func (j *judge) passages() []passage {
 // laterCrossings counts, for each accepted message that needed a thin link, the fewest channels that it had to cross in their
 // last period.
 func (j *judge) laterCrossings(channels []scenario.Channel, passages []passage) (crossings int) {
-	laterFrom := map[int]time.Duration{}
+	last := map[int]scenario.Span{} // by link
 	for _, c := range channels {
 		for _, link := range c.Links {
-			laterFrom[link] = c.Marks[2]
+			last[link] = scenario.Span{From: c.Marks[2], To: c.Marks[3]}
 		}
 	}
 	// A pair's way is found once, which keeps a large scenario quick.
@@ -106,7 +106,7 @@ func (j *judge) laterCrossings(channels []scenario.Channel, passages []passage) 
 			ways[ends] = slices.DeleteFunc(path, func(link int) bool { return !j.s.IsThin(&j.s.Links[link]) })
 		}
 		for _, link := range ways[ends] {
-			if r.At >= laterFrom[link] {
+			if r.At >= last[link].From && r.At < last[link].To {
 				crossings++
 			}
 		}
