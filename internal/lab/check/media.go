@@ -35,8 +35,7 @@ func (o *overload) searchMedia(from, to int, at time.Duration) (added bool) {
 	if len(o.s.Media) == 0 {
 		return false
 	}
-	path, _ := o.paths().Shortest(from, to, at, func(l *scenario.Link) time.Duration { return l.Delay + 1 })
-	for _, link := range path {
+	for _, link := range o.anyPath(from, to, at) {
 		number := o.s.Links[link].Medium
 		if number > 0 && o.s.Media[number-1].HalfDuplex() && !slices.ContainsFunc(o.shared, func(c sharedCut) bool { return c.medium == number }) {
 			o.shared, added = append(o.shared, o.cutAtMedium(number, at)), true

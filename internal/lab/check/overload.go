@@ -98,7 +98,7 @@ func (o *overload) search(from, to int, at time.Duration) bool {
 			capacities[link] = goodput(l)
 		}
 	}
-	for _, inside := range append(slices.Concat(o.shores(from, to, capacities), o.passes(from, to, capacities)), narrowest(o.edges, from, to, capacities)) {
+	for _, inside := range append(slices.Concat(o.shores(from, to, capacities), o.passes(from, to, at, capacities)), narrowest(o.edges, from, to, capacities)) {
 		o.addCut(inside)
 	}
 	return true
@@ -143,9 +143,16 @@ func (o *overload) shores(from, to int, capacity []float64) (sides [][]bool) {
 }
 
 // passes returns the sender's side of the cuts before and behind each town that every way between two nodes passes through.
-func (o *overload) passes(from, to int, capacity []float64) (sides [][]bool) {
+func (o *overload) passes(from, to int, at time.Duration, capacity []float64) (sides [][]bool) {
+	// Such a town is on any one path, which saves a search of the graph for each of the others.
+	path, onPath := o.anyPath(from, to, at), map[int]bool{}
+	for _, link := range path {
+		for _, end := range o.s.Links[link].Ends() {
+			onPath[o.s.Nodes[end].Town] = true
+		}
+	}
 	for town := range o.s.Towns {
-		if town == o.s.Nodes[from].Town || town == o.s.Nodes[to].Town {
+		if len(path) > 0 && !onPath[town] || town == o.s.Nodes[from].Town || town == o.s.Nodes[to].Town {
 			continue
 		}
 		outside := func(e scenario.Edge) bool { return capacity[e.Link] > 0 && o.s.Nodes[e.Friend].Town != town }
@@ -155,6 +162,12 @@ func (o *overload) passes(from, to int, capacity []float64) (sides [][]bool) {
 		}
 	}
 	return sides
+}
+
+// anyPath is the links of a path that is up at a time, or nothing.
+func (o *overload) anyPath(from, to int, at time.Duration) []int {
+	path, _ := o.paths().Shortest(from, to, at, func(*scenario.Link) time.Duration { return 1 })
+	return path
 }
 
 // spread marks the nodes that can be reached from one, over the edges that are open.
