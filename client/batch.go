@@ -19,12 +19,13 @@ type Offer struct {
 
 // A Result is what a Send of one offer would have been answered.
 type Result struct {
-	Status      int    `json:"status"` // 202 if it is on disk; 500 leaves that open
-	ID          string `json:"id,omitempty"`
-	Copies      int    `json:"copies,omitempty"`
-	Code        string `json:"code,omitempty"`
-	Error       string `json:"error,omitempty"`
-	RetryAfterS int    `json:"retry_after_s,omitempty"`
+	Status      int      `json:"status"` // 202 if it is on disk; 500 leaves that open
+	ID          string   `json:"id,omitempty"`
+	Copies      int      `json:"copies,omitempty"`
+	Barred      Obstacle `json:"barred,omitzero"` // as in Accepted
+	Code        string   `json:"code,omitempty"`
+	Error       string   `json:"error,omitempty"`
+	RetryAfterS int      `json:"retry_after_s,omitempty"`
 }
 
 // SendBatch offers up to 256 messages in order, in up to 256 KiB of JSON, and returns a result for each. Once one is

@@ -29,7 +29,8 @@ type Friend struct {
 
 // A Split is how mail for one name would leave the node now.
 type Split struct {
-	Shares []Share `json:"shares"` // the largest first; none if no way is known
+	Shares []Share  `json:"shares"`          // the largest first; none if no way is known
+	Barred Obstacle `json:"barred,omitzero"` // as in Accepted
 }
 
 // A Share is the part, from 0 to 1, that would leave by one friend.

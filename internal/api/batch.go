@@ -63,7 +63,13 @@ func (s *server) sendBatch(r *http.Request) (any, error) {
 		}
 	}
 	results, err := deskOf(r).SendBatch(offers)
-	return map[string][]client.Result{"results": convert(results, resultJSON)}, err
+	answers := convert(results, resultJSON)
+	for i, result := range results {
+		if result.Err == nil {
+			answers[i].Barred = s.barred(offers[i].To)
+		}
+	}
+	return map[string][]client.Result{"results": answers}, err
 }
 
 func resultJSON(r Result) client.Result {

@@ -12,16 +12,19 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-func (s *server) send(r *http.Request) (any, error) { return submit(r, deskOf(r).Send) }
+func (s *server) send(r *http.Request) (any, error) { return s.submit(r, deskOf(r).Send) }
 
 // submit gives the offer in a request to send.
-func submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (any, error) {
+func (s *server) submit(r *http.Request, send func(mail.Offer) (mail.Accepted, error)) (any, error) {
 	offer, err := readOffer(r)
 	if err != nil {
 		return nil, err
 	}
 	accepted, err := send(offer)
-	return client.Accepted(accepted), err
+	if err != nil {
+		return nil, err
+	}
+	return client.Accepted{ID: accepted.ID, Copies: accepted.Copies, Barred: s.barred(offer.To)}, nil
 }
 
 func readOffer(r *http.Request) (offer mail.Offer, err error) {
@@ -74,7 +77,7 @@ func (s *server) sent(r *http.Request) (any, error) {
 		return outcome.State != mail.Pending, err
 	})
 	outcome, err = mail.WithoutRecord(r.PathValue("id"), outcome, err)
-	return outcomeJSON(outcome), err
+	return s.present(outcome), err
 }
 
 func (s *server) outcomes(r *http.Request) (any, error) {

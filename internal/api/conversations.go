@@ -50,7 +50,7 @@ func (s *server) conversations(r *http.Request, book *conversation.Book) (any, e
 }
 
 func (s *server) say(r *http.Request, book *conversation.Book) (any, error) {
-	return submit(r, func(offer mail.Offer) (mail.Accepted, error) {
+	return s.submit(r, func(offer mail.Offer) (mail.Accepted, error) {
 		return conversation.Call(book, func() (mail.Accepted, error) { return book.Say(offer) })
 	})
 }
@@ -62,7 +62,7 @@ func (s *server) unsay(r *http.Request, book *conversation.Book) (any, error) {
 	}
 	after := r.Form.Get("after")
 	outcome, err := conversation.Call(book, func() (mail.Outcome, error) { return book.Unsay(offer, after) })
-	return outcomeJSON(outcome), err
+	return s.present(outcome), err
 }
 
 func (s *server) markRead(r *http.Request, book *conversation.Book) (any, error) {

@@ -71,7 +71,7 @@ func (s *server) split(r *http.Request) (any, error) {
 		return nil, err
 	}
 	shares, err := s.backend.Split(r.Context(), to)
-	return client.Split{Shares: convert(shares, func(s node.Share) client.Share {
+	return client.Split{Barred: s.barred(to), Shares: convert(shares, func(s node.Share) client.Share {
 		return client.Share{Friend: string(s.Friend), Share: s.Share}
 	})}, err
 }

@@ -18,7 +18,11 @@ func (s *server) outbox(r *http.Request) (any, error) {
 		if w.State != mail.Pending {
 			w.Left = 0
 		}
-		return client.Waiting{Outcome: outcomeJSON(w.Outcome), AgeS: seconds(w.Age), AgeIs: client.Accuracy(w.AgeIs.String()), LeftS: seconds(w.Left), WaitingFor: client.Obstacle(w.WaitingFor)}
+		outcome := s.present(w.Outcome)
+		if outcome.Barred != "" && w.WaitingFor != mail.ForCopies {
+			w.WaitingFor = string(outcome.Barred)
+		}
+		return client.Waiting{Outcome: outcome, AgeS: seconds(w.Age), AgeIs: client.Accuracy(w.AgeIs.String()), LeftS: seconds(w.Left), WaitingFor: client.Obstacle(w.WaitingFor)}
 	})}, err
 }
 
@@ -31,7 +35,7 @@ func (s *server) cancel(r *http.Request, book *conversation.Book) (any, error) {
 	outcome, err := conversation.Call(book, func() (mail.Outcome, error) { return book.Cancel(id) })
 	if err != nil {
 		outcome, err = mail.WithoutRecord(id, outcome, err)
-		return outcomeJSON(outcome), err
+		return s.present(outcome), err
 	}
 	// The cancel is written, so a later error must not pass for a refusal. The answer is then the latest that is known.
 	poll(r, deskOf(r).OutcomeGrowth, func() (bool, error) {
@@ -41,5 +45,5 @@ func (s *server) cancel(r *http.Request, book *conversation.Book) (any, error) {
 		}
 		return outcome.State != mail.Pending && outcome.Reason != mail.Unconfirmed, err
 	})
-	return outcomeJSON(outcome), nil
+	return s.present(outcome), nil
 }

@@ -90,6 +90,7 @@ export interface Waiting {
 }
 
 export interface Recipient {
+  barred?: string;
   id?: string;
   to: string;
   state: string;
@@ -124,6 +125,7 @@ export interface Alert {
 }
 
 export interface Split {
+  barred?: string;
   shares: { friend: string; share: number }[];
 }
 

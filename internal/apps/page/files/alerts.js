@@ -167,10 +167,16 @@ function namesByState({ recipients = [], cancelled }) {
 
 /** @param {Alert} alert */
 function notFound({ recipients = [] }) {
-  const names = recipients.filter(({ id = "" }) => outbox.get(id)?.waiting_for === "name").map(({ to }) => to);
-  const some = names.slice(0, mostFlagged).join(", ") + (names.length > mostFlagged ? ` and ${names.length - mostFlagged} more` : "");
-  const why = "Such a node is off or cut off, or its name is mistyped.";
-  return some ? [make("p", {}, make("b", { class: "wait" }, `Not found: ${some}. `), why)] : [];
+  const kinds = [
+    ["name", "Not found", "Such a node is off or cut off, or its name is mistyped."],
+    ["revoked", "Revoked", "Nothing goes to such a name until the network's authority gives it to new keys."],
+    ["conflict", "Held by two nodes", "Nothing goes to such a name until the network's authority gives it to new keys."],
+  ];
+  return kinds.flatMap(([kind, title, why = ""]) => {
+    const names = recipients.filter(({ id = "", barred }) => (barred ?? outbox.get(id)?.waiting_for) === kind).map(({ to }) => to);
+    const some = names.slice(0, mostFlagged).join(", ") + (names.length > mostFlagged ? ` and ${names.length - mostFlagged} more` : "");
+    return some ? [make("p", {}, make("b", { class: "wait" }, `${title}: ${some}. `), why)] : [];
+  });
 }
 
 /** @param {string} id */

@@ -4,6 +4,7 @@
 import { call, parseName, Refusal, sleep } from "./api.js";
 import { copy, linkedHere, offerScan, showCode } from "./codes.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
+import { obstacle } from "./words.js";
 
 // A link that is past one of these is called weak, slow or busy.
 const weakLoss = 0.1;
@@ -87,7 +88,7 @@ export async function refreshRoute() {
   const doubt = to === unanswered ? " It did not answer a probe, which can also happen over a very slow link." : "";
   const none =
     to === part("name").textContent ? "That is this node." : `No way to ${to} is known now. It is off, cut off, or spelt otherwise.`;
-  update(part("route-note"), shares.length > 0 ? `Messages to ${to} would now leave by:` : none + doubt);
+  update(part("route-note"), obstacle(to, split.barred) || (shares.length > 0 ? `Messages to ${to} would now leave by:` : none + doubt));
   const rows = shares.map(({ friend, share }) =>
     make(
       "li",

@@ -93,6 +93,8 @@ export function obstacle(to, waitingFor) {
   /** @type {Record<string, string>} */
   const reasons = {
     name: `Nobody called ${to} has been found: that node is off or cut off, or the name is mistyped.`,
+    revoked: `The name ${to} is revoked. Nothing goes there until the network's authority gives it to new keys.`,
+    conflict: `Two nodes hold the name ${to}. Nothing goes there until the network's authority gives it to new keys.`,
     answer: `There is no answer from ${to}.`,
     room: `The inbox or disk of ${to} is full, or its friends have no room for a copy.`,
     turn: "Earlier messages go first, or it has missed its turn.",
