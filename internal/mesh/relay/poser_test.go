@@ -175,6 +175,27 @@ func TestNobodyCallsForANameThatIsOffOrMistypedOrCannotWrite(t *testing.T) {
 	}
 }
 
+func TestNobodyCallsForANameThatWaitsForADeadFriend(t *testing.T) {
+	for seed := range uint64(3) {
+		net := town(t, seed, "clinic shore")
+		expectReceipt(t, net, "home", "clinic", 10*time.Second)
+		net.Kill("shore")
+		net.Kill("clinic")
+		net.Wipe("clinic")
+		net.Start("clinic")
+		for _, from := range []identity.Name{"home", "c", "h"} {
+			net.Send(from, mail.Offer{To: "clinic", Body: []byte("are you there?")})
+		}
+		if net.Run(5 * time.Minute); beacons(net) != 0 {
+			t.Fatalf("seed %d: %d beacons", seed, beacons(net))
+		}
+		net.Start("shore")
+		if !net.RunUntil(30*time.Second, func() bool { return len(net.Outcomes("home")) == 2 }) {
+			t.Fatalf("seed %d: mail does not go on once the friend is back", seed)
+		}
+	}
+}
+
 // It passes the beacons on, so the trail leads through it. The way round it begins at no friend of its own.
 func TestMailGetsPastAPoserOnTheQuickestWay(t *testing.T) {
 	net := town(t, 1, "b p q r s x f")
