@@ -33,7 +33,10 @@ func (user) Delayed(time.Duration, identity.Name, time.Duration) {}
 
 func newDesk(network byte, name identity.Name) *desk {
 	authority, keys := identity.NewKeys(identity.Seed{network}), identity.NewKeys(identity.Seed{network}.Derive(string(name)))
-	self := identity.Self{Keys: keys, Certificate: identity.Issue(authority, name, keys.Public()), Authority: authority.Public().Verify}
+	return deskOf(identity.Self{Keys: keys, Certificate: identity.Issue(authority, name, keys.Public()), Authority: authority.Public().Verify})
+}
+
+func deskOf(self identity.Self) *desk {
 	d := &desk{}
 	r := relay.New(self, identity.Seed{}, d)
 	d.Service = NewService(self, identity.Seed{1}, disk.MemoryCache{}, r)
