@@ -19,7 +19,12 @@
 **Measured** in the simulator, on 800 seeds from 6400000 of each of seven aims, with the judge unchanged. Failing seeds rose from 11 to 15, and none of the new ones was a loss or a wrong answer.
 One was the alert's cancel. In the other three (6400128 and 6400324 of `disks`, 6400598 of `alerts`) every friend of the sender had a failing disk, which is the rule's own wait. The judge now asks for a friend that can write at both ends, where it asked only at the destination.
 
-Of 1,000 further seeds of each aim from 6500000, one is late by this rule: 6500073 of `alerts`. There the friend fails just as outcomes are written. They cannot be shown after a restart, and the list, which keeps the log's order, holds back mail to the node itself behind them. Both waits are true, and are known issues.
+Of 1,000 further seeds of each aim from 6500000, 22 fail before and 22 after. Two are new: 6500073 of `alerts` and 6500693 of `limits`. In both, the friend fails or is cut off just as an outcome is written.
+
+- After a restart the node cannot tell whether it has shown that outcome, so it gives 503 until a friend has it, also past the deadline. To tell, it would have to sync a note before showing any outcome.
+- The list of outcomes keeps the log's order, so it holds mail to the node itself behind such an outcome. To pass it would take a third position in each cursor.
+
+Neither says anything false. Both are known issues, and the judge still calls them late.
 
 **Cost.** Behind friends that all cannot write, mail arrives but none is called `delivered`. It is `unconfirmed` from its deadline on, and fills the outbox until then.
 
