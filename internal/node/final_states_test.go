@@ -180,3 +180,19 @@ func TestMailToTheNodeItselfIsListedBehindAnOutcomeThatHasNoCopy(t *testing.T) {
 		t.Error(list, err)
 	}
 }
+
+func TestDeliveredAfterUnconfirmedOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	id := w.accept(due("clinic", "m1", resumption)).ID
+	w.within(resumption, "the letter to arrive", func() bool { return w.Node("clinic").Status().Mail.Unread > 0 })
+	w.Kill("clinic")
+	w.become(2*resumption, "unconfirmed", id)
+	w.covered("home")
+	w.leaveOnlyMarks("h1")
+	w.Start("clinic")
+	w.become(resumption, "delivered", id)
+	w.Kill("clinic")
+	w.lose("home", w.Wipe)
+	w.become(0, "delivered", id)
+}

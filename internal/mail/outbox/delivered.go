@@ -15,8 +15,9 @@ import (
 func (o *Outbox) recallDeliveries(now time.Duration) {
 	for _, number := range o.log.Copier.Deliveries() {
 		if m := o.byNumber[number]; m.Unsettled() && !m.stopped {
-			o.settle(now, m, letter.Taken)
-			o.deadlines.Set(m, wire.Never) // or it could be listed as unconfirmed
+			if o.settle(now, m, letter.Taken); m.lapse == nil { // one that has lapsed is in the other heap
+				o.deadlines.Set(m, wire.Never) // or it could be listed as unconfirmed
+			}
 			m.recalled = true
 		}
 	}
