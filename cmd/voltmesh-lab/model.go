@@ -9,10 +9,11 @@ import (
 
 	"harborline.example/voltmesh/internal/lab/couriermodel"
 	"harborline.example/voltmesh/internal/lab/explore"
+	"harborline.example/voltmesh/internal/lab/floodmodel"
 	"harborline.example/voltmesh/internal/lab/mailmodel"
 )
 
-var models = []func(io.Writer, explore.Options) (checked, surprises int){mailmodel.Check, couriermodel.Check}
+var models = []func(io.Writer, explore.Options) (checked, surprises int){mailmodel.Check, couriermodel.Check, floodmodel.Check}
 
 func modelCommand() *cobra.Command {
 	var o explore.Options
