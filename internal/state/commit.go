@@ -21,6 +21,9 @@ type Change struct {
 	Put  []Put
 	// Free are entries of the inbox. Past mostFreed, a crash may keep the change and yet leave some of them.
 	Free []mail.Entry
+	// Heir says that mail is about to be freed because these rows have what it said. They are too many for one change with
+	// that. A friend that is full takes them, as it would otherwise take the freeing alone.
+	Heir bool
 }
 
 // mostFreed entries always fit in the batch of a change.
@@ -110,7 +113,7 @@ func (s *Store) write(now time.Duration, p *pending, freed func(error)) (wrote b
 			if w := s.index.composeWrite(&p.Put[i], s.log.Head()); w != nil {
 				w.chunks, w.firstChunk = chunksOf(w.tail), firstChunks[i]
 				w.tail = w.tail[w.chunks*MaxReservedValue:]
-				s.append(now, w)
+				s.appendWrite(now, w, p.Heir)
 			}
 		}
 		s.config.Mail.Free(now, p.Free, freed)
@@ -175,6 +178,14 @@ func (x *index) homesIn(s span) (homes []maillog.Home) {
 // append logs a record and enters it, just as a replay would. A friend that is full takes it if it ends what that holds.
 func (s *Store) append(now time.Duration, r record, ends ...maillog.Home) maillog.Record {
 	return s.enter(s.log.AppendEnd(now, r.encode(startOf(s.log.Head())), ends...))
+}
+
+func (s *Store) appendWrite(now time.Duration, w *write, heir bool) {
+	if heir {
+		s.enter(s.log.AppendHeir(now, w.encode(startOf(s.log.Head()))))
+	} else {
+		s.append(now, w)
+	}
 }
 
 func (s *Store) enter(logged maillog.Record) maillog.Record {

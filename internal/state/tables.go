@@ -9,4 +9,8 @@ const (
 	Readers TableID = 1 + iota
 	// ReaderUpgrade says how far the readers of format 4 have been converted.
 	ReaderUpgrade
+	// People says who has each name, or had it last.
+	People
+	// Tallies has the answers to roll calls.
+	Tallies
 )

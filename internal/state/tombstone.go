@@ -14,7 +14,7 @@ import (
 
 // A disk with older rows can come back at any time, so no tombstone ends with time or for lack of room. One ends only when
 // a later one hides all that it does. They stay bounded because each takes the place of a row, and new rows are refused
-// while there are too many: see Quota.Tombstones and mostOwners.
+// while there are too many: see Quota.Tombstones and Owner.
 
 // A tombstone is a deletion, and the record that has it.
 type tombstone struct {

@@ -22,8 +22,8 @@ type Answers struct {
 
 // A part is one alert of a roll call.
 type part struct {
-	key           string
-	book, oldBook mail.NoteKey
+	key   string
+	books [3]book
 }
 
 // Answers returns those that have come to any part of a question's roll call. It writes nothing.
@@ -35,9 +35,10 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 		if questions.RollCall(q) != questions.RollCall(&question) {
 			continue
 		}
-		p := part{q.Key, book(q), oldBook(q)}
-		a.parts = append(a.parts, p)
-		err = cmp.Or(c.copyBook(n, now, p.book, a.sheets), c.copyBook(n, now, p.oldBook, a.sheets))
+		a.parts = append(a.parts, part{q.Key, booksOf(q)})
+		for _, b := range booksOf(q) {
+			err = cmp.Or(err, c.copyBook(n, now, b, a.sheets))
+		}
 		if q.ID != question.ID {
 			other, unread := n.Alert(now, q.ID)
 			a.others, err = append(a.others, other.Recipients), cmp.Or(err, unread)
@@ -47,19 +48,6 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 		}
 	}
 	return a, cmp.Or(err, c.copyBook(n, now, words, a.sheets))
-}
-
-func (c *Counter) copyBook(n *node.Node, now time.Duration, book mail.NoteKey, to sheets) error {
-	for key := book; key < book+sheetsOfOne; key++ {
-		data, err := c.load(n, now, key)
-		if err != nil {
-			return err
-		}
-		if len(data) > 0 {
-			to[key] = data
-		}
-	}
-	return nil
 }
 
 const progressSize = 64 // in a map
@@ -99,7 +87,7 @@ func (a Answers) Standing(name identity.Name) Standing {
 	replied := false
 	for _, p := range a.parts {
 		number, who := placeOf(p.key, name)
-		for _, l := range append(parseSheet(a.sheets[p.book|number]), parseOldSheet(a.sheets[p.oldBook|number])...) {
+		for _, l := range slices.Concat(parseSheet(a.sheets[p.books[0].page(number)]), parseSheet(a.sheets[p.books[1].page(number)]), parseOldSheet(a.sheets[p.books[2].page(number)])) {
 			if replied = replied || l.who == who; l.who == who && (latest.said == "" || latest.turn.Less(l.turn)) {
 				latest = l
 			}
@@ -110,5 +98,5 @@ func (a Answers) Standing(name identity.Name) Standing {
 	}
 	number, who := placeOf(wordsKey, name)
 	later := func(l line) bool { return l.who == who && latest.turn.Less(l.turn) }
-	return Standing{a.ask[latest.said[0]], slices.ContainsFunc(parseSheet(a.sheets[words|number]), later)}
+	return Standing{a.ask[latest.said[0]], slices.ContainsFunc(parseSheet(a.sheets[words.page(number)]), later)}
 }

@@ -3,17 +3,20 @@ package tally
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/annex"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/state"
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A question's answers are spread over a book of notes by a hash of the name, so that a new one rewrites only a few others.
+// A question's answers are spread over a book of rows by a hash of the name, so that a new one rewrites only a few others.
 const (
 	sheetsOfOne = 1 << 11
 	hashSize    = 6
@@ -27,7 +30,7 @@ type line struct {
 	turn mark.Mark // the answer's place in its sender's mail
 }
 
-// A sheet is the lines of one note.
+// A sheet is the lines of one row.
 type sheet []line
 
 // with keeps each name's latest line. So answers may be entered in any order, and any number of times.
@@ -66,29 +69,51 @@ func parseOldSheet(data []byte) (s sheet) {
 	return s
 }
 
-// bookOf is the first key of the book that has a sheet.
-func bookOf(key mail.NoteKey) mail.NoteKey { return key &^ (sheetsOfOne - 1) }
+// A book is the start of the names of its sheets' rows.
+type book string
 
-func book(q *mail.Alert) mail.NoteKey    { return bookOf(mail.TallyNotes.Of("turns " + q.Key)) }
-func oldBook(q *mail.Alert) mail.NoteKey { return bookOf(mail.TallyNotes.Of(q.Key)) }
+func bookOf(q *mail.Alert) book { return book(q.Key + "/") }
 
-// placeOf returns the number of a name's sheet in a book, and what its line calls it.
-func placeOf(key string, name identity.Name) (_ mail.NoteKey, who string) {
-	sum := sha256.Sum256([]byte(key + " " + string(name)))
-	return mail.NoteKey(binary.BigEndian.Uint16(sum[hashSize+1:]) % sheetsOfOne), string(sum[:hashSize])
+// booksOf adds those of format 5 and of the formats before it, which are still read.
+func booksOf(q *mail.Alert) [3]book {
+	return [...]book{bookOf(q), book(annex.TallyBook("turns " + q.Key)), book(annex.TallyBook(q.Key))}
 }
 
-// sheets are the data of notes. Data is replaced, and never changed.
-type sheets map[mail.NoteKey][]byte
+// A page is the name of a sheet's row.
+type page string
 
-// stored joins a note's rival writings, the newest first.
-func stored(n *node.Node, now time.Duration, key mail.NoteKey) (data []byte, _ error) {
-	notes, err := n.PinnedNotes(now, key)
-	if len(notes) == 1 {
-		return notes[0].Data, err
+func (b book) page(number uint16) page { return page(binary.BigEndian.AppendUint16([]byte(b), number)) }
+
+func (p page) book() book { return book(p[:len(p)-2]) }
+
+// placeOf returns the number of a name's sheet in a book, and what its line calls it.
+func placeOf(key string, name identity.Name) (_ uint16, who string) {
+	sum := sha256.Sum256([]byte(key + " " + string(name)))
+	return binary.BigEndian.Uint16(sum[hashSize+1:]) % sheetsOfOne, string(sum[:hashSize])
+}
+
+// sheets are the values of rows. A value is replaced, and never changed.
+type sheets map[page][]byte
+
+// The number of rows is bounded by that of the alerts which a node remembers. Lines may come in any order, so two values
+// are joined by putting them end to end.
+var table = &state.Table{
+	ID: state.Tallies, Class: state.Reserved, Merge: func(older, newer []byte) []byte { return slices.Concat(older, newer) },
+	Quota: state.Quota{Rows: math.MaxInt, Bytes: math.MaxInt, Tombstones: 1},
+}
+
+func keyOf[T book | page](name T) state.Key { return state.Key{Table: table, Name: string(name)} }
+
+// copyBook adds a book's sheets with their unsaved lines, so each may have several for one name.
+func (c *Counter) copyBook(n *node.Node, now time.Duration, b book, to sheets) error {
+	rows, err := n.Rows(now, keyOf(b))
+	for _, row := range rows {
+		to[page(row.Name)] = row.Value
 	}
-	for _, note := range notes {
-		data = append(data, note.Data...)
+	for p, lines := range c.unsaved {
+		if p.book() == b {
+			to[p] = slices.Concat(to[p], lines)
+		}
 	}
-	return data, err
+	return err
 }

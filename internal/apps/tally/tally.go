@@ -1,6 +1,6 @@
 // Package tally counts the answers to alerts that ask a question.
 //
-// An answer is ordinary mail, and stays in the inbox for its readers. The tally copies it to a pinned note before it is
+// An answer is ordinary mail, and stays in the inbox for its readers. The tally copies it to a row of the node's tables before it is
 // freed, so the count has mail's copies. It also notes the place of each name's latest other message, since any may be a
 // call for help. Like the node, it has no clock or I/O.
 package tally
@@ -15,19 +15,21 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/annex"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/state"
 )
 
 // An orphan is a short reply to a letter that may have been lost with a disk. It is kept in case that was a question, and
 // comes back. Its line has its sender and the letter's id, and its text.
-var orphans = bookOf(mail.TallyNotes.Of("orphans"))
+var orphans = book(annex.TallyBook("orphans")) // it keeps the name that it had in format 5
 
 // words has a line for each name's latest message that was not the first choice of a question. The line has no text, which
 // would outlast the message's erasure. All questions share the book, so it does not matter which of the three comes
 // back first after a lost disk: the question, the answer or the later message.
-var words = bookOf(mail.TallyNotes.Of(wordsKey))
+const words book = wordsKey + "/"
 
 const wordsKey = "words"
 
@@ -41,7 +43,7 @@ type Counter struct {
 	term    string
 	keys    []string // of the questions for which the orphans have been gone through
 	cursor  string   // all answers before it are stored or unsaved
-	unsaved sheets   // with lines that the notes may lack
+	unsaved sheets   // with lines that the rows may lack
 }
 
 // A reply may be an answer.
@@ -51,7 +53,7 @@ type reply struct {
 	turn     mark.Mark
 }
 
-func (c *Counter) note(key mail.NoteKey, l line) {
+func (c *Counter) note(key page, l line) {
 	c.unsaved[key] = parseSheet(c.unsaved[key]).with(l).encode()
 }
 
@@ -64,9 +66,9 @@ func (c *Counter) enter(n *node.Node, now time.Duration, questions mail.Question
 		}
 		number, who := placeOf(q.Key, r.from)
 		if choice = choiceOf(q.Ask, r.text); choice == noChoice {
-			c.note(book(q)|number, line{who: who}) // with no turn, it replaces no answer
+			c.note(bookOf(q).page(number), line{who: who}) // with no turn, it replaces no answer
 		} else {
-			c.note(book(q)|number, line{who, string([]byte{byte(choice)}), r.turn})
+			c.note(bookOf(q).page(number), line{who, string([]byte{byte(choice)}), r.turn})
 		}
 		return choice, true
 	}
@@ -83,30 +85,26 @@ func (c *Counter) read(n *node.Node, now time.Duration, questions mail.Questions
 		var asked bool
 		if choice, asked = c.enter(n, now, questions, r); !asked && n.MayHaveLostAlert(r.to) {
 			number, _ := placeOf(r.to, r.from)
-			c.note(orphans|number, line{string(r.from) + " " + r.to, r.text, r.turn})
+			c.note(orphans.page(number), line{string(r.from) + " " + r.to, r.text, r.turn})
 		}
 	}
 	if choice != 0 {
 		number, who := placeOf(wordsKey, r.from)
-		c.note(words|number, line{who: who, turn: r.turn})
+		c.note(words.page(number), line{who: who, turn: r.turn})
 	}
-}
-
-// load returns a sheet with its unsaved lines, so it may have several for one name.
-func (c *Counter) load(n *node.Node, now time.Duration, key mail.NoteKey) ([]byte, error) {
-	data, err := stored(n, now, key)
-	return append(slices.Clip(data), c.unsaved[key]...), err
 }
 
 // adopt enters the orphans of the questions that are new to the counter.
 func (c *Counter) adopt(n *node.Node, now time.Duration, questions mail.Questions) error {
 	fresh := slices.DeleteFunc(slices.Clone(questions), func(q mail.Alert) bool { return slices.Contains(c.keys, q.Key) })
-	for number := mail.NoteKey(0); number < sheetsOfOne && len(fresh) > 0; number++ {
-		data, err := c.load(n, now, orphans|number)
-		if err != nil {
+	all := sheets{}
+	if len(fresh) > 0 {
+		if err := c.copyBook(n, now, orphans, all); err != nil {
 			return err
 		}
-		for _, l := range parseSheet(data) {
+	}
+	for _, p := range slices.Sorted(maps.Keys(all)) {
+		for _, l := range parseSheet(all[p]) {
 			from, to, _ := strings.Cut(l.who, " ")
 			c.enter(n, now, fresh, reply{identity.Name(from), to, l.said, l.turn})
 		}
@@ -124,7 +122,7 @@ func (c *Counter) count(n *node.Node, now time.Duration, questions mail.Question
 	if err != nil {
 		return err
 	}
-	if term != c.term { // a catch-up may have taken or brought any note
+	if term != c.term { // a catch-up may have taken or brought any row
 		*c = Counter{term: term, unsaved: sheets{}}
 	}
 	if err := c.adopt(n, now, questions); err != nil {
@@ -164,40 +162,53 @@ func (c *Counter) Count(n *node.Node, now time.Duration, freeing []mail.Entry) e
 	if err := c.count(n, now, questions); err != nil && !(errors.Is(err, maillog.ErrUnsure) && c.hasRead(n, now, freeing)) {
 		return err
 	}
-	var changed []mail.Note
+	return c.save(n, now, questions)
+}
+
+// save writes the unsaved lines, a sheet at a time. A refusal comes at once, if at all.
+func (c *Counter) save(n *node.Node, now time.Duration, questions mail.Questions) (refusal error) {
 	begun := false
-	for _, key := range slices.Sorted(maps.Keys(c.unsaved)) {
-		old, err := stored(n, now, key)
+	for _, p := range slices.Sorted(maps.Keys(c.unsaved)) {
+		old, found, err := n.Row(now, keyOf(p))
 		if err != nil {
 			return err
 		}
-		s := sheet{}.with(parseSheet(old)...).with(parseSheet(c.unsaved[key])...)
-		for bookOf(key) == orphans && len(s.encode()) > orphanBytes {
+		s, most := sheet{}.with(parseSheet(old.Value)...).with(parseSheet(c.unsaved[p])...), state.MaxReservedValue
+		if p.book() == orphans {
+			most = orphanBytes
+		}
+		for len(s.encode()) > most { // in other books that takes over 200,000 names
 			s = s[1:]
 		}
-		if data := s.encode(); !bytes.Equal(old, data) {
-			changed, begun = append(changed, mail.Note{Key: key, Data: data}), begun || len(old) == 0
+		if data := s.encode(); !bytes.Equal(old.Value, data) {
+			begun = begun || !found
+			if n.Commit(now, state.Change{Put: []state.Put{{Key: keyOf(p), Value: data}}, Heir: true}, func(err error) { refusal = err }); refusal != nil {
+				return refusal
+			}
 		}
 	}
-	var forgotten []mail.NoteKey
-	if begun {
-		forgotten = unneeded(n, questions)
+	if clear(c.unsaved); begun {
+		dropUnneeded(n, now, questions)
 	}
-	var refusal error // which comes at once, if at all
-	if len(changed) > 0 {
-		n.ChangeNotes(now, forgotten, changed, func(err error) { refusal = err })
-	}
-	if refusal == nil {
-		clear(c.unsaved)
-	}
-	return refusal
+	return nil
 }
 
-// unneeded returns the sheets of alerts that the node has forgotten.
-func unneeded(n *node.Node, questions mail.Questions) []mail.NoteKey {
-	kept := map[mail.NoteKey]bool{orphans: n.MayLackAlerts(), words: true}
+// dropUnneeded drops the sheets of alerts that the node has forgotten. They need no tombstones: if one comes back, so may its alert.
+func dropUnneeded(n *node.Node, now time.Duration, questions mail.Questions) {
+	kept := map[book]bool{orphans: n.MayLackAlerts(), words: true}
 	for i := range questions {
-		kept[book(&questions[i])], kept[oldBook(&questions[i])] = true, true
+		for _, b := range booksOf(&questions[i]) {
+			kept[b] = true
+		}
 	}
-	return slices.DeleteFunc(n.PinnedKeys(mail.TallyNotes), func(key mail.NoteKey) bool { return kept[bookOf(key)] })
+	var unneeded []state.Key
+	rows, _ := n.Rows(now, keyOf(book(""))) // what is left now goes with a later sheet
+	for _, row := range rows {
+		if p := page(row.Name); !kept[p.book()] {
+			unneeded = append(unneeded, keyOf(p))
+		}
+	}
+	for some := range slices.Chunk(unneeded, 40) {
+		n.Commit(now, state.Change{Drop: some}, func(error) {})
+	}
 }

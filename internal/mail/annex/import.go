@@ -1,11 +1,14 @@
 package annex
 
 import (
+	"bytes"
+	"encoding/binary"
 	"strconv"
 	"strings"
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/state"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // Formats 4 and 5 kept in notes what is now in tables. A friend can bring such a note at any time, so they are handed over at
@@ -30,6 +33,8 @@ type row struct {
 // HandOver follows Open. It gives the store those notes, which is then the user that keeps their records.
 func (a *Annex) HandOver(to *state.Store) {
 	a.handOver(to, mail.ReaderNotes, readerRow)
+	a.handOver(to, mail.PeopleNotes, personRow)
+	a.handOver(to, mail.TallyNotes, sheetRow)
 }
 
 func (a *Annex) handOver(to *state.Store, class mail.NoteKey, convert func(mail.Note) row) {
@@ -62,4 +67,29 @@ func readerRow(note mail.Note) row {
 		r.owner, r.name = mail.Tray(tray), hers
 	}
 	return r
+}
+
+// personRow takes a tray, a time and a name, which ends at a zero byte if more follows. The row's value is the same.
+func personRow(note mail.Note) row {
+	r := wire.NewReader(note.Data)
+	r.Uint64()
+	wire.Millis(r)
+	name, _, _ := bytes.Cut(r.Rest(), []byte{0})
+	return row{table: state.People, name: string(name), value: note.Data}
+}
+
+// sheetsInBook is the number of notes over which the answers to one question were spread.
+const sheetsInBook = 1 << 11
+
+// TallyBook returns the start of the names of the rows that stand for a book of notes, which had only the hash of a text.
+// Two bytes for the sheet's number follow.
+func TallyBook(text string) string { return bookName(mail.TallyNotes.Of(text)) }
+
+func bookName(key mail.NoteKey) string {
+	return "#" + strconv.FormatUint(uint64(uint32(key)/sheetsInBook), 16) + "/"
+}
+
+func sheetRow(note mail.Note) row {
+	name := binary.BigEndian.AppendUint16([]byte(bookName(note.Key)), uint16(note.Key%sheetsInBook))
+	return row{table: state.Tallies, name: string(name), value: note.Data}
 }

@@ -24,7 +24,7 @@ type stagedChange struct {
 
 // stage takes such a change, unless it has other notes than the page's.
 func (a *Annex) stage(now time.Duration, c *stagedChange) bool {
-	special := func(n mail.Note) bool { return n.Key.Pinned() || n.Key.Lasting() || n.Key.Class() == mail.TallyNotes }
+	special := func(n mail.Note) bool { return n.Key.Pinned() || n.Key.Lasting() }
 	if slices.ContainsFunc(c.add, special) {
 		return false
 	}

@@ -91,7 +91,7 @@ func (d ownDesk) HasHadAny(now time.Duration, cursor string, sender identity.Nam
 func (d ownDesk) Ack(now time.Duration, cursor string, done func(error)) {
 	if c, err := d.cursor(now, cursor); err != nil {
 		done(err)
-	} else if in := d.box.inbox; in.HasPersonal() || len(d.box.PinnedKeys(mail.PeopleNotes)) > 0 { // the cursor has passed their mail too
+	} else if in := d.box.inbox; in.HasPersonal() || d.box.state.Len(mail.OwnTray, peopleTable) > 0 { // the cursor has passed their mail too
 		in.Free(now, in.Passed(d.tray, []feed.Cursor{c}), done)
 	} else {
 		d.box.inbox.Ack(now, c, done)
