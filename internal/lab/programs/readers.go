@@ -18,26 +18,27 @@ var readerNames = []identity.Name{"archive", "pager", "pager-2"}
 
 const there = "there"
 
-// readersOf keeps the mail for the node's client from the start, as for a forward.
-func readersOf(n *node.Node) readers.Readers {
-	return readers.Of(n).With(readers.Needs{Forwards: []readers.Forward{{Name: readers.Default}}})
+// readers keeps the mail for the node's client from the start, as for a forward.
+func (p *program) readers(n *node.Node) readers.Readers {
+	look := func(now time.Duration, freeing []mail.Entry) error { return p.counterOf(n).Count(n, now, freeing) }
+	return readers.Of(n).With(readers.Needs{Forwards: []readers.Forward{{Name: readers.Default}}, Look: look})
 }
 
 // Ack implements [sim.Program].
 func (p *program) Ack(n *node.Node, now time.Duration, cursor string, done func(error)) {
-	readersOf(n).Ack(now, readers.Default, cursor, done)
+	p.readers(n).Ack(now, readers.Default, cursor, done)
 }
 
 func readerFact(name identity.Name) string { return "reader " + string(name) }
 
 func (p *program) addReader(n *node.Node, now time.Duration) {
 	name := draw.OneOf(p.dice, readerNames...)
-	readersOf(n).Add(now, name, p.change(readerFact(name), there))
+	p.readers(n).Add(now, name, p.change(readerFact(name), there))
 }
 
 func (p *program) removeReader(n *node.Node, now time.Duration) {
 	name := draw.OneOf(p.dice, readerNames...)
-	readersOf(n).Remove(now, name, p.change(readerFact(name), absent, readers.ErrNoSuchReader))
+	p.readers(n).Remove(now, name, p.change(readerFact(name), absent, readers.ErrNoSuchReader))
 }
 
 // readings are what one reader was shown, and what it could have been.
@@ -66,7 +67,7 @@ func (p *program) page(name identity.Name, messages []mail.Message) (*readings, 
 }
 
 func (p *program) listReaders(n *node.Node, now time.Duration) {
-	states, err := readersOf(n).States(now)
+	states, err := p.readers(n).States(now)
 	if err != nil {
 		return
 	}
@@ -87,7 +88,7 @@ func (p *program) readAsOne(n *node.Node, now time.Duration) {
 
 // readAs reads a page as a reader that keeps no cursor, and acknowledges it.
 func (p *program) readAs(n *node.Node, now time.Duration, name identity.Name, limit int) {
-	messages, cursor, err := readersOf(n).Inbox(now, name, "", limit)
+	messages, cursor, err := p.readers(n).Inbox(now, name, "", limit)
 	if errors.Is(err, readers.ErrNoSuchReader) {
 		p.see(readerFact(name), absent)
 	}
@@ -98,13 +99,13 @@ func (p *program) readAs(n *node.Node, now time.Duration, name identity.Name, li
 	var done func(error)
 	got.ack, done = p.begin("acknowledge up to "+got.ids[len(got.ids)-1]+" as "+string(name), "")
 	r.pages = append(r.pages, got)
-	readersOf(n).Ack(now, name, cursor, done)
+	p.readers(n).Ack(now, name, cursor, done)
 }
 
 func (p *program) readToTheEnd(n *node.Node, now time.Duration) {
 	for _, name := range readerNames {
 		for cursor := ""; ; {
-			messages, next, err := readersOf(n).Inbox(now, name, cursor, 1000)
+			messages, next, err := p.readers(n).Inbox(now, name, cursor, 1000)
 			r, got := p.page(name, messages)
 			if r.pages, r.ended, cursor = append(r.pages, got), err == nil, next; len(messages) == 0 {
 				break

@@ -301,6 +301,9 @@ func (c *client) gotMessage(m mail.Message, reader int) {
 		c.secondWaits = true
 		c.at(s.shard.now+scenario.SecondReaderEvery, func() { c.secondWaits, c.secondLooks = false, true })
 	}
+	if c.ofItsProgram(m.ID, true) {
+		return
+	}
 	if p := s.net.play; p != nil {
 		p.recordRead(s, m, reader)
 	} else {
@@ -309,7 +312,7 @@ func (c *client) gotMessage(m mail.Message, reader int) {
 }
 
 func (c *client) gotOutcome(o mail.Outcome) {
-	if o == mail.Gap || c.ofAnAlert(o.ID) {
+	if o == mail.Gap || c.ofAnAlert(o.ID) || c.ofItsProgram(o.ID, false) {
 		return
 	}
 	if p := c.station.net.play; p != nil {

@@ -14,6 +14,8 @@ type Program interface {
 	Step(n *node.Node, now time.Duration) (pause time.Duration)
 	// Ack takes the client's acknowledgements, since mail is now freed only when the program has it too.
 	Ack(n *node.Node, now time.Duration, cursor string, done func(error))
+	// Owns reports whether a letter is the program's, which the history then leaves out. The client has its outcome, or has found it listed in the inbox.
+	Owns(id string, listed bool) bool
 }
 
 func (p *play) startPrograms() {
@@ -38,6 +40,10 @@ func (c *client) ack(cursor string, done func(error)) {
 	} else {
 		s.node.Ack(s.clock(), cursor, done)
 	}
+}
+
+func (c *client) ofItsProgram(id string, listed bool) bool {
+	return c.program != nil && c.program.Owns(id, listed)
 }
 
 // checkInvariants follows each event.
