@@ -60,6 +60,25 @@ func TestMailForNobodyFailsWhileAFriendOfItsDestinationIsOff(t *testing.T) {
 	})
 }
 
+// Its destination may forget the refusal once the sender has that, so the cause must be in the sender's log.
+func TestMailForNobodyKeepsItsCauseWhileItIsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("c2")
+	id := w.accept(forPerson("ana", "m1", 0)).ID
+	w.failsForNobody("unconfirmed", id)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Kill("clinic")
+	w.lose("home")
+	w.failsForNobody("unconfirmed", id)
+	w.trims("home")
+	w.covered("home")
+	w.lose("home", w.Wipe)
+	w.failsForNobody("unconfirmed", id)
+	w.each(w.Start, "clinic", "c2")
+	w.failsForNobody("expired", id)
+}
+
 func TestARunOfMailForNobodyHoldsUpNoOtherMail(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 2, 10_000)
