@@ -53,14 +53,14 @@ func TestATallyHidesNoLaterWordOfAHome(t *testing.T) {
 	question := strings.Fields(office.do("send", "--to-list", list, "are you safe?", "--ask", "Safe,Need help", "--wait"))[1]
 	const doubt = "(may need help: has written since answering Safe)"
 	for _, step := range []struct{ text, replyTo, row, csv string }{
-		{"we are on the roof", question, "(may need help: wrote without choosing)", ",wrote without choosing"},
+		{"we are on the roof", question, "(may need help: wrote without choosing)", ",may need help: wrote without choosing"},
 		{"safe!", question, "Safe", "Safe,answered"},
 		{"Need help!", question, "Need help", "Need help,answered"},
 		{"are you coming?", "", "Need help (has written since)", "Need help,wrote since"},
 		{"Safe 👍", question, "Safe", "Safe,answered"},
-		{"not safe", question, doubt, "Safe,wrote since"},
+		{"not safe", question, doubt, ",may need help: wrote since Safe"},
 		{"Safe", question, "Safe", "Safe,answered"},
-		{"Need help", "", doubt, "Safe,wrote since"},
+		{"Need help", "", doubt, ",may need help: wrote since Safe"},
 	} {
 		send := []string{"send", "office", step.text, "--wait"}
 		if step.replyTo != "" {

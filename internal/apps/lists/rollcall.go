@@ -35,12 +35,17 @@ func Standing(r client.Recipient) string {
 	return NotReached
 }
 
-// WriteTally writes an alert's recipients as CSV, which ParseList reads.
-func WriteTally(w io.Writer, recipients iter.Seq[client.Recipient]) error {
+// WriteTally writes an alert's recipients as CSV, which ParseList reads. A name that may need help has no answer
+// there, so that no filter or count in a spreadsheet takes it for safe.
+func WriteTally(w io.Writer, ask []string, recipients iter.Seq[client.Recipient]) error {
 	table := csv.NewWriter(w)
 	table.Write([]string{"node", "answer", "standing", "state", "reason"}) // it keeps its first error
 	for r := range recipients {
-		if table.Write([]string{asText(r.To), asText(r.Answer), Standing(r), string(r.State), string(r.Reason)}) != nil {
+		answer, standing := r.Answer, Standing(r)
+		if (client.Alert{Ask: ask}).InDoubt(r) {
+			answer, standing = "", strings.TrimSpace("may need help: "+standing+" "+answer)
+		}
+		if table.Write([]string{asText(r.To), asText(answer), standing, string(r.State), string(r.Reason)}) != nil {
 			break
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestASavedTallyIsAList(t *testing.T) {
 	var saved strings.Builder
-	if err := WriteTally(&saved, slices.Values([]client.Recipient{
+	if err := WriteTally(&saved, []string{"Safe"}, slices.Values([]client.Recipient{
 		{To: "school", Answer: "Safe", State: client.Delivered, Reached: true},
 		{To: "harbor", State: client.Failed, Reason: client.Expired},
 	})); err != nil {
