@@ -19,5 +19,29 @@ func (t *Term) Knows(in mark.Term, from, to mark.Mark) bool {
 		since := t.missingSince(hole.Mark)
 		return (since == 0 || in < since) && from.Less(t.Key(hole.End())) && !to.Less(t.Key(hole.Mark))
 	}
-	return (t.descends(in) || t.Had(in, from)) && !t.Unseen(batch.MarkOf(to)) && !slices.ContainsFunc(t.holes, lostSince)
+	cameInPart := func(late tail) bool {
+		return late.holes == nil && (in == late.Term || !t.descends(in)) && !t.hasAllOf(late.Run, from, to)
+	}
+	return (t.descends(in) || t.Had(in, from)) && !t.Unseen(batch.MarkOf(to)) &&
+		!slices.ContainsFunc(t.holes, lostSince) && !slices.ContainsFunc(t.tails, cameInPart)
+}
+
+// hasAllOf reports whether each key of a tail, from one key up to another, is kept or replaced. What a tail lacked when
+// it turned up is not among the holes.
+func (t *Term) hasAllOf(keys mark.Run, from, to mark.Mark) bool {
+	if keys.Term < from.Term || to.Term < keys.Term {
+		return true
+	}
+	if keys.Term == from.Term {
+		keys.Place = max(keys.Place, from.Place)
+	}
+	if keys.Term == to.Term {
+		keys.Last = min(keys.Last, to.Place)
+	}
+	var have mark.Set // as if one boot had made them all, since a tail names only its last
+	for _, run := range slices.Concat(t.Kept, t.replaced) {
+		first := t.Key(run.Mark)
+		have.Add(mark.Run{Mark: mark.Mark{Term: run.Term, Place: first.Place, Boot: keys.Boot}, Last: first.Place + run.Last - run.Place})
+	}
+	return have.Covers(keys)
 }
