@@ -84,3 +84,19 @@ func TestAShelfSaysThatItLapsedUntilItsOwnerIsBack(t *testing.T) {
 		t.Error("it still says so")
 	}
 }
+
+// A catch-up takes a farewell that is no older than the shelf's highest mark for one that its settings do not know of.
+func TestNoBatchOfAnOwnerThatIsBackIsStoredUnderItsFarewell(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.ask().tell(batch(1, 2), Message{Verb: Refill}).sync()
+	d.keeper.HearFarewell("owner", &Frame{Kind: Stranger, Erased: run(3, 3).Mark})
+	d.runFor(time.Hour)
+	v := d.boot(0).ask()
+	if !v.answer.Left {
+		t.Fatal("it has not heard the farewell")
+	}
+	v.tell(batch(4, 5)).sync()
+	if v = d.boot(0).ask(); v.answer.Highest.Place != 5 || v.answer.Left {
+		t.Errorf("after a restart it has place %d, and says that its owner has left: %v", v.answer.Highest.Place, v.answer.Left)
+	}
+}
