@@ -50,6 +50,9 @@ func (s *search) reached(aside uint8) {
 	s.suspect, s.tried = false, 0
 }
 
+// Moved says that there is a new way to the name. What went aside on the old one would miss it.
+func (p *Path[T]) Moved() { p.search = search{} }
+
 // tries is what the wait before the next repeat goes by. The first round of a search does not back off.
 func (p *Path[T]) tries() int {
 	if p.suspect && p.tried < mostAside {

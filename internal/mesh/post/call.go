@@ -91,6 +91,19 @@ func (s *Service) suspect(now time.Duration, name identity.Name, id wire.ID) {
 	}
 	if s.callIfPosed(now, name, id) || now >= n.callAt() && s.relay.Call(now, id) {
 		n.since, n.excusedAt, n.wait = now, now, min(2*n.wait, relay.TrailLife)
+	} else if s.relay.CallAgain(now, id, n.excusedAt) {
+		n.since, n.excusedAt = now, now
+	}
+}
+
+// tryNewTrails has mail that waits for an answer try each new trail at once.
+func (s *Service) tryNewTrails(now time.Duration) {
+	ids := s.relay.Rerouted
+	s.relay.Rerouted = nil
+	for _, id := range ids {
+		if p := s.peers.get(id); p != nil {
+			s.User.Reachable(now, p.Name)
+		}
 	}
 }
 

@@ -207,17 +207,34 @@ func TestMailGetsPastAPoserOnTheQuickestWay(t *testing.T) {
 func TestMailGetsPastAPoserOfEitherEndOnEitherWay(t *testing.T) {
 	long.Test(t)
 	for _, liar := range []identity.Name{"c", "d", "e", "q", "x"} {
-		for seed, victims := range [][]identity.Name{{"clinic"}, {"home"}, {"clinic", "home"}} {
+		for _, victims := range [][]identity.Name{{"clinic"}, {"home"}, {"clinic", "home"}} {
 			t.Run(fmt.Sprint(liar, victims), func(t *testing.T) {
-				net := town(t, uint64(seed), "b p q r s x f")
-				for _, victim := range victims {
-					pose(net, liar, victim, field.Top, false)
+				t.Parallel()
+				// In some seeds a search for a faulty relay gets a few pieces past a trail that leads through the poser.
+				for seed := range uint64(12) {
+					net := town(t, seed, "b p q r s x f")
+					for _, victim := range victims {
+						pose(net, liar, victim, field.Top, false)
+					}
+					net.Run(20 * time.Second)
+					expectReceipt(t, net, "home", "clinic", time.Minute)
+					expectReceipt(t, net, "home", "clinic", 10*time.Second)
 				}
-				net.Run(20 * time.Second)
-				expectReceipt(t, net, "home", "clinic", 4*time.Minute)
-				expectReceipt(t, net, "home", "clinic", 10*time.Second)
 			})
 		}
+	}
+}
+
+// No trail avoids this poser, so each one fails.
+func TestCallsGrowRareIfEveryTrailFails(t *testing.T) {
+	net := town(t, 1)
+	pose(net, "d", "clinic", field.Top, false)
+	net.Run(20 * time.Second)
+	net.Send("home", mail.Offer{To: "clinic", Body: make([]byte, 4000)})
+	net.Run(3 * time.Minute)
+	early := beacons(net)
+	if net.Run(6 * time.Minute); early > 16 || beacons(net) > early+4 {
+		t.Errorf("there were %d beacons in three minutes, and %d in nine", early, beacons(net))
 	}
 }
 

@@ -26,6 +26,10 @@ const (
 	heldFor    = 500 * time.Millisecond
 	// A trail that has brought a datagram within this time works.
 	worksFor = 10 * time.Second
+	// A beacon shows that its origin is up, so a trail that is silent for this long may lead through the poser. Each call
+	// renews the trail, so only the first few are that prompt, or a lossy way would cause calls for ever.
+	failsAfter      = 2 * time.Second
+	mostPromptCalls = 4
 
 	// A hidden node's beacon calls for everybody, and gets no answer.
 	everybody wire.ID = 0
@@ -64,6 +68,8 @@ type trail struct {
 	heardUntil             time.Duration // its origin's datagrams are coming by this node's own trail
 	answered               bool          // its origin's last call for this node
 	followed               bool          // by this node's own packets
+	awaited                bool          // this node has called since the trail was laid
+	promptCalls            int           // see CallAgain
 	ration                 Bucket
 }
 
@@ -147,9 +153,22 @@ func (r *Relay) Call(now time.Duration, id wire.ID) bool {
 		if !r.sendBeacon(now, &r.trails.calls, id) {
 			return false
 		}
-		r.trails.called = id
+		r.trails.called, t.awaited = id, true
 	}
 	t.followed = true
+	return true
+}
+
+// CallAgain is Call for a node that has been silent since a time, if that shows that its trail has failed. It reports whether it has called.
+func (r *Relay) CallAgain(now time.Duration, id wire.ID, silentSince time.Duration) bool {
+	t := r.trails.find(now, id)
+	if t == nil || !r.follows(id) || t.awaited || t.promptCalls == mostPromptCalls {
+		return false
+	}
+	if laidAt := t.expires - TrailLife; now < max(laidAt, silentSince)+failsAfter || !r.Call(now, id) {
+		return false
+	}
+	t.promptCalls++
 	return true
 }
 
@@ -207,14 +226,17 @@ func (r *Relay) layTrail(now time.Duration, from *link.Link, id wire.ID, b *beac
 	}
 	r.trails.hearCall(now, id, b.calls)
 	t.replace(now, b)
-	switch t.by, t.expires = from.ID, now+TrailLife; {
+	switch t.by, t.expires, t.awaited = from.ID, now+TrailLife, false; {
 	case now < t.heldUntil:
 	case now < t.failedUntil:
 		r.hold(now, t)
 	default:
 		r.flood(now, &t.lastBeacon, from)
 	}
-	if t.followed = t.followed || b.calls == r.id || b.calls == everybody; b.calls == r.id {
+	if t.followed = t.followed || b.calls == r.id || b.calls == everybody; t.followed {
+		r.Rerouted = append(r.Rerouted, id)
+	}
+	if b.calls == r.id {
 		t.answered = (!t.answered || now >= t.heardUntil) && r.sendBeacon(now, &r.trails.answers, r.id)
 	}
 }
