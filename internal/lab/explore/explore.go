@@ -73,6 +73,7 @@ const TableFull = "NOT FINISHED: the table is full; raise --bits"
 // Exhaust visits every state, depth first and in parallel, with room for 2^bits. It stops at the first broken promise.
 func (p Space[S]) Exhaust(bits int) (states int64, broken string) {
 	seen := table{make([]atomic.Uint64, 1<<bits), bits}
+	seen.add(p.hash(&p.Start))
 	var count, idle atomic.Int64
 	var failure atomic.Pointer[string]
 	var pending, workers sync.WaitGroup
