@@ -275,7 +275,7 @@ func TestARollCallOutlivesAnAcknowledgementAKillAndALostDisk(t *testing.T) {
 		},
 		office.loseDisk,
 	} {
-		if mishap(); office.do("tally") != "node-2\t=Help\nnode-1\tSafe\nnode-3\t(not answered)\noff\t(not reached)" {
+		if mishap(); office.do("tally") != "node-2\t=Help\nnode-3\t(may need help: wrote without choosing)\nnode-1\tSafe\noff\t(not reached)" {
 			t.Fatal(office.do("tally"))
 		}
 	}

@@ -53,6 +53,7 @@ func TestATallyHidesNoLaterWordOfAHome(t *testing.T) {
 	question := strings.Fields(office.do("send", "--to-list", list, "are you safe?", "--ask", "Safe,Need help", "--wait"))[1]
 	const doubt = "(may need help: has written since answering Safe)"
 	for _, step := range []struct{ text, replyTo, row, csv string }{
+		{"Need help!", "", "(may need help: wrote without choosing)", ",may need help: wrote without choosing"},
 		{"we are on the roof", question, "(may need help: wrote without choosing)", ",may need help: wrote without choosing"},
 		{"safe!", question, "Safe", "Safe,answered"},
 		{"Need help!", question, "Need help", "Need help,answered"},

@@ -33,6 +33,7 @@ type Alert struct {
 	Deadline time.Duration
 	At       time.Time       // only to be shown
 	Names    []identity.Name // each once
+	Begun    Entry           // its place in the node's log, among those of the inbox; only [Questions] have it
 	// KeyWith returns the Key that a request would have with other fields. It may be nil.
 	KeyWith func(Fields) string
 }

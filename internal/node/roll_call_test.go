@@ -92,6 +92,10 @@ func TestNoLaterWordHidesBehindAnAnswerThroughPowerCutsAndLostDisks(t *testing.T
 		office, homes := nth(0), []identity.Name{nth(1), nth(2), nth(3)}
 		question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: homes, Fields: mail.Fields{Ask: []string{"Safe", "Help"}}}
 		net.IgnoreInbox(office, true)
+		for _, home := range homes {
+			net.Send(home, mail.Offer{To: office, Body: []byte("from before the question")})
+		}
+		net.Run(5 * time.Second)
 		net.Do(office, func(n *node.Node, now time.Duration) { n.StartAlert(now, question, func(mail.AlertState, error) {}) })
 		expectLetters(t, net, homes, 1, time.Minute)
 		counter, want := new(tally.Counter), map[identity.Name]tally.Standing{}
@@ -105,7 +109,7 @@ func TestNoLaterWordHidesBehindAnAnswerThroughPowerCutsAndLostDisks(t *testing.T
 				offer.Body, want[home] = []byte("not safe"), tally.Standing{Choice: before.Choice, WroteSince: true}
 			default:
 				offer.Body, offer.ReplyTo = []byte("Safe"), ""
-				want[home] = tally.Standing{Choice: before.Choice, WroteSince: before != tally.Standing{}}
+				want[home] = tally.Standing{Choice: before.Choice, WroteSince: true}
 			}
 			net.Send(home, offer)
 			net.Run(time.Duration(random.IntN(600)) * ms)

@@ -7,7 +7,9 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // Answers are those to one roll call, at one moment. Any goroutine may read them. The zero value has none.
@@ -24,6 +26,7 @@ type Answers struct {
 type part struct {
 	key   string
 	books [3]book
+	begun mark.Mark
 }
 
 // Answers returns those that have come to any part of a question's roll call. It writes nothing.
@@ -35,7 +38,7 @@ func (c *Counter) Answers(n *node.Node, now time.Duration, question mail.Alert) 
 		if questions.RollCall(q) != questions.RollCall(&question) {
 			continue
 		}
-		a.parts = append(a.parts, part{q.Key, booksOf(q)})
+		a.parts = append(a.parts, part{q.Key, booksOf(q), mark.OfEntry(q.Begun)})
 		for _, b := range booksOf(q) {
 			err = cmp.Or(err, c.copyBook(n, now, b, a.sheets))
 		}
@@ -77,7 +80,7 @@ func (a Answers) Of(name identity.Name) string { return a.Standing(name).Choice 
 // A Standing is what one name has said to a roll call.
 type Standing struct {
 	Choice string // its latest, or ""
-	// WroteSince says that it has sent another message after that choice, or has replied and made none.
+	// WroteSince says that it has sent another message after that choice, or since the question if it has made none.
 	WroteSince bool
 }
 
@@ -94,9 +97,18 @@ func (a Answers) Standing(name identity.Name) Standing {
 		}
 	}
 	if latest.said == "" || int(latest.said[0]) >= len(a.ask) {
-		return Standing{WroteSince: replied}
+		return Standing{WroteSince: replied || a.hasWord(name, a.cameSinceAsked)}
 	}
+	return Standing{a.ask[latest.said[0]], a.hasWord(name, func(word line) bool { return latest.turn.Less(word.turn) })}
+}
+
+// hasWord reports whether the book of words has such a line of a name.
+func (a Answers) hasWord(name identity.Name, such func(line) bool) bool {
 	number, who := placeOf(wordsKey, name)
-	later := func(l line) bool { return l.who == who && latest.turn.Less(l.turn) }
-	return Standing{a.ask[latest.said[0]], slices.ContainsFunc(parseSheet(a.sheets[words.page(number)]), later)}
+	return slices.ContainsFunc(parseSheet(a.sheets[words.page(number)]), func(l line) bool { return l.who == who && such(l) })
+}
+
+func (a Answers) cameSinceAsked(word line) bool {
+	came := mark.Read(wire.NewReader([]byte(word.said)), mark.Mark{})
+	return slices.ContainsFunc(a.parts, func(p part) bool { return p.begun.Less(came) })
 }

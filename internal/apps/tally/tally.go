@@ -26,9 +26,9 @@ import (
 // comes back. Its line has its sender and the letter's id, and its text.
 var orphans = book(annex.TallyBook("orphans")) // it keeps the name that it had in format 5
 
-// words has a line for each name's latest message that was not the first choice of a question. The line has no text, which
-// would outlast the message's erasure. All questions share the book, so it does not matter which of the three comes
-// back first after a lost disk: the question, the answer or the later message.
+// words has a line for each name's latest message that was not the first choice of a question. In place of its text, which
+// would outlast the message's erasure, the line has where it came in the node's log. All questions share the book, so it does
+// not matter which of the three comes back first after a lost disk: the question, the answer or the later message.
 const words book = wordsKey + "/"
 
 const wordsKey = "words"
@@ -90,7 +90,7 @@ func (c *Counter) read(n *node.Node, now time.Duration, questions mail.Questions
 	}
 	if choice != 0 {
 		number, who := placeOf(wordsKey, r.from)
-		c.note(words.page(number), line{who: who, turn: r.turn})
+		c.note(words.page(number), line{who, string(mark.OfEntry(m.Entry).Append(nil, mark.Mark{})), r.turn})
 	}
 }
 
@@ -177,7 +177,7 @@ func (c *Counter) save(n *node.Node, now time.Duration, questions mail.Questions
 		if p.book() == orphans {
 			most = orphanBytes
 		}
-		for len(s.encode()) > most { // in other books that takes over 200,000 names
+		for len(s.encode()) > most { // in other books that takes over 100,000 names
 			s = s[1:]
 		}
 		if data := s.encode(); !bytes.Equal(old.Value, data) {

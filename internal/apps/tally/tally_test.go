@@ -35,7 +35,7 @@ func TestATextCountsAsTheChoiceThatItSurelyMeans(t *testing.T) {
 func TestAnAnswerOfFormat4CountsUntilAnotherComes(t *testing.T) {
 	q := &mail.Alert{Key: "k"}
 	number, who := placeOf(q.Key, "home")
-	a := Answers{parts: []part{{q.Key, booksOf(q)}}, ask: []string{"Safe", "Help"}, sheets: sheets{booksOf(q)[2].page(number): []byte(who + "\x00")}}
+	a := Answers{parts: []part{{key: q.Key, books: booksOf(q)}}, ask: []string{"Safe", "Help"}, sheets: sheets{booksOf(q)[2].page(number): []byte(who + "\x00")}}
 	before := a.Of("home")
 	a.sheets[bookOf(q).page(number)] = sheet{{who, "\x01", mark.Mark{Place: 1}}}.encode()
 	if before != "Safe" || a.Of("home") != "Help" {

@@ -44,7 +44,9 @@ func (s *Sender) Alerts(now time.Duration) (list []mail.AlertState, _ error) {
 func (s *Sender) Questions() (list mail.Questions) {
 	for _, a := range s.list {
 		if len(a.Ask) > 0 {
-			list = append(list, a.Alert)
+			question := a.Alert
+			question.Begun = a.number.Entry()
+			list = append(list, question)
 		}
 	}
 	return list

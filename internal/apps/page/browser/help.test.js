@@ -154,3 +154,15 @@ test("without conversations the red bar leads to the tally", async () => {
   await clinic.locator("#alarm a").waitFor({ state: "detached" });
   assert.deepEqual(complaints, []);
 });
+
+test("a home that writes and has never answered may need help, and is told", async () => {
+  for (const node of ["clinic", "shop"]) await ask(node, "PUT", "conversations");
+  await voltmesh("clinic", ["send", "shop", "The bridge is closed", "--wait"]);
+  const shop = await open("shop", phone);
+  await writeTo(shop, "clinic");
+  await see(shop, ".bubble", "The bridge is closed");
+  await say(shop, "Need help!");
+  await see(clinic, ".tally", "May need help: 1", "shop wrote without choosing");
+  await see(clinic, "#alarm", "May need help: shop", "Need help!");
+  await see(shop, ".bubble.mine:last-child", "does not count", "those who may need help");
+});

@@ -79,8 +79,7 @@ export function afterword(thread) {
   if (!message || thread.some((each) => each.id === message.reply_to && choiceIn(each, textOf(message)))) return undefined;
   const given = standingAnswer(question, thread);
   const listed = "expect to be listed with those who may need help";
-  let meaning = "The question is still open.";
+  let meaning = `The question is still open, so ${listed}.`;
   if (given) meaning = given === question.ask?.[0] ? `It comes after “${given}”, so ${listed}.` : `Your answer “${given}” still stands.`;
-  else if (sent.some(({ reply_to }) => reply_to === question.id)) meaning = `It is none of the choices, so ${listed}.`;
   return { message, question, meaning };
 }
