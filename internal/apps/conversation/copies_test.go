@@ -37,6 +37,7 @@ func (f *fake) ChangeNotes(drop []mail.NoteKey, add []mail.Note) (refusal error)
 			refusal = mail.ErrDiskFull
 			continue
 		}
+		f.notes = slices.DeleteFunc(f.notes, func(older mail.Note) bool { return older.Key == note.Key })
 		for f.notes = append(f.notes, note); f.noteRoom > 0 && f.noteBytes() > f.noteRoom; {
 			f.notes = f.notes[1:]
 		}
