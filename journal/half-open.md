@@ -121,6 +121,7 @@ Each point begins with the belief that proved wrong.
 - **A sender that is whole again knows its latest receipt.** Not if two of its terms have no order. Random runs found mail stuck, and the search then found a wrong order (`unordered-is-gap`).
 - **A cursor that has not moved since a whole term can always go on in it.** Not after a second loss. Another reader's acknowledgement can admit a new letter, while the record that closed an older one is dark. Random runs with two readers and four letters showed the like, and also a skipped entry. My first mend missed a term that only an acknowledgement names (`resume-in-last-term`). Rule 8 is the least sure, as its faults lay deepest. Build it last, and have the search draw two readers.
 - **A role's letter that never left can expire with no member's word.** See above.
+- **A named letter of the present boot can always be dropped.** A sender that goes back to an image can send it again before the claim arrives, and is told `delivered` (`close-only-old`). The code's check of the previous letter would stop the shortest trace, but not one with three letters.
 - **Twins need only the earlier letter.** The later one's cancel must stay too.
 - **The study's half-open sender was safe.** It had no `Oldest`, which would have the destination forget the verdicts on all its hidden letters (`hold-oldest`). Nor did its destination ever give a friend up, after which a repeated key is taken again (`key-needs-first-era`).
 - **The dark friends caused the control traffic.** See the last section.

@@ -117,5 +117,9 @@ func (m *model) take(s *state, l uint8, a admission) records {
 	if s.phase == whole || !m.has(closeAbandoned) {
 		return records{entries: only(l)}
 	}
-	return records{entries: only(l), closed: x.claim.abandoned}
+	closing := x.claim.abandoned
+	if m.has(closeOnlyOld) { // on an image, its sender may have sent one of them again
+		closing &^= s.verdicts()
+	}
+	return records{entries: only(l), closed: closing}
 }

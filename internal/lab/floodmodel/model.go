@@ -66,7 +66,9 @@ func (r run) system(without rule) explore.System {
 
 func (r *run) model() *model {
 	m := &model{run: r}
-	if r.without != 0 || r.with(senderImage) { // the trace then ends in the harm that the run names, and not in an earlier sign of it
+	if r.with(senderImage) { // the other promises have a limit for that
+		m.sought = cmp.Or(r.failure, deliveredGone)
+	} else if r.without != 0 { // the trace then ends in the harm that the run names, and not in an earlier sign of it
 		m.sought = r.failure
 	}
 	m.after = func(s *state) {

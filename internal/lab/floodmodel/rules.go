@@ -37,6 +37,7 @@ const (
 	abandon
 	abandonOwnBoot
 	closeAbandoned
+	closeOnlyOld
 	closedIsUnknown
 	carryClosed
 

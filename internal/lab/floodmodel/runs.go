@@ -117,6 +117,7 @@ var runs = []run{
 	needs("abandon", abandon, stuckHalfOpen, 2, oneSteady, oneLoss, 0),
 	needs("abandon-own-boot", abandonOwnBoot, deliveredGone, 2, oneSteady, oneLoss, senderImage),
 	needs("close-abandoned", closeAbandoned, outOfOrder, 2, oneSteady, oneLoss, 0),
+	needs("close-only-old", closeOnlyOld, deliveredGone, 2, oneSteady, oneLoss, senderImage),
 	needs("closed-is-unknown", closedIsUnknown, deliveredGone, 3, oneSteady, bothEnds, keys).openedBy(oneDelivered[:3]...),
 	needs("carry-closed", carryClosed, outOfOrder, 2, oneSteady, faults{losses: 1, trims: 1}, 0),
 
@@ -136,5 +137,6 @@ var runs = []run{
 	needs("strike-twins", strikeTwins, twice, 2, oneSteady, bothEnds, keys),
 
 	limit("page-second-loss", outOfOrder, 2, thePage, twoLosses, resumes),
+	{name: "ok/flood-sender-image-drops-nothing", letters: 3, friends: 2, readers: oneSteady, faults: oneLoss, options: senderImage},
 	limit("sender-image", takenTwice, 1, oneSteady, oneLoss, senderImage),
 }
