@@ -21,7 +21,7 @@ func backUp(authority place) place {
 	return backup
 }
 
-// unchecked is how announce fails at a node with no link, once it has stored a notice and put it in force.
+// unchecked is how announce fails at a node with no link, once it has stored a revocation and put it in force.
 const unchecked = "is stored and in force at this node, but could not be checked"
 
 // Some keys that a restored authority has forgotten outrank its revocation. Announce must never take that for a success.
@@ -32,7 +32,7 @@ func TestARevocationThatForgottenKeysOverruleIsNeverAnnouncedAsDone(t *testing.T
 	befriend(hub, far)
 	backup := backUp(authority)
 	authority.do("network", "revoke", "clinic", "--generation", "1", "--after", "9000000000000000")
-	hub.refuses(unchecked, "announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
+	hub.do("announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
 	revocation := backup.do("network", "revoke", "clinic")
 	far.refuses(unchecked, "announce", revocation)
 	far.start()
@@ -50,7 +50,7 @@ func TestANodeWhoseCertificateClashesIsTold(t *testing.T) {
 	t.Parallel()
 	authority, hub := hubAndClinic(t)
 	backup := backUp(authority)
-	hub.refuses(unchecked, "announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
+	hub.do("announce", authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")))
 
 	// The authority has gone back to its backup, and replaces the name again.
 	clinic := replaceClinic(backup, hub)
@@ -83,7 +83,7 @@ func TestAnAuthorityThatHasForgottenKeysIsToldHowToOverruleThem(t *testing.T) {
 	var history string
 	for range 3 {
 		history += authority.do("network", "revoke", "clinic") + "\n" + authority.do("network", "enroll", "--replace", place{t, t.TempDir()}.do("init", "clinic")) + "\n"
-		hub.refuses(unchecked, "announce", history)
+		hub.do("announce", history)
 	}
 	const remedy = "network revoke clinic --generation 3"
 	hub.refuses(remedy, "announce", backup.do("network", "revoke", "clinic"))
@@ -138,7 +138,7 @@ func TestAnAuthorityOverrulesWhatItIssuedWithAClockThatWasAhead(t *testing.T) {
 	const remedy = "network revoke clinic --generation 1 --after 9000000000000001"
 	hub.refuses(remedy, "announce", replace())
 	backup.do(strings.Fields(remedy)...)
-	hub.refuses(unchecked, "announce", replace())
+	hub.do("announce", replace())
 }
 
 func TestARevocationShutsOutForgottenKeysThatAreDatedAfterIt(t *testing.T) {

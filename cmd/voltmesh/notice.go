@@ -67,14 +67,15 @@ func announceCommand() *cobra.Command {
 		for _, permit := range all.Permits {
 			err = errors.Join(err, announcePermit(dir, permit))
 		}
-		if err = errors.Join(err, tellNode(cmd.Context(), dir)); err == nil && len(all.Notices) > 0 && !isLinked(cmd.Context(), dir) {
+		if err = errors.Join(err, tellNode(cmd.Context(), dir)); err == nil && slices.ContainsFunc(latest.Names(), latest.Revoked) && !isLinked(cmd.Context(), dir) {
 			return errUnchecked
 		}
 		return err
 	})
 }
 
-// Only the notices that a node has heard can show that a restored authority has forgotten keys which overrule a new one.
+// Only the notices that a node has heard can show that a restored authority has forgotten keys which overrule a revocation.
+// A replacement needs no such check: its new node cannot link if it is overruled, and its status gives the remedy.
 var errUnchecked = errors.New("the notice is stored and in force at this node, but could not be checked, as no friend is connected. " +
 	"If the authority was ever restored from a backup, keys that it has forgotten may overrule it: announce it again at a node that is connected")
 
