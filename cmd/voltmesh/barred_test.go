@@ -39,6 +39,10 @@ func TestARevokedNameIsCalledRevoked(t *testing.T) {
 			t.Errorf("%s says: %s", command, text)
 		}
 	}
+	page, err := home.api.Outbox(t.Context(), "")
+	if check(t, err); page.Messages[0].WaitingFor != client.ForName || page.Messages[0].Barred != client.Revoked { // programs know no other word
+		t.Errorf("the outbox has %+v", page.Messages[0])
+	}
 	results, err := home.api.SendBatch(t.Context(), []client.Offer{{To: "office"}, {To: "clinic"}}, client.SendOptions{})
 	if err != nil || results[0].Barred != "" || results[1].Barred != client.Revoked {
 		t.Errorf("a batch gets %+v, %v", results, err)

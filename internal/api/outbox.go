@@ -18,11 +18,7 @@ func (s *server) outbox(r *http.Request) (any, error) {
 		if w.State != mail.Pending {
 			w.Left = 0
 		}
-		outcome := s.present(w.Outcome)
-		if outcome.Barred != "" && w.WaitingFor != mail.ForCopies {
-			w.WaitingFor = string(outcome.Barred)
-		}
-		return client.Waiting{Outcome: outcome, AgeS: seconds(w.Age), AgeIs: client.Accuracy(w.AgeIs.String()), LeftS: seconds(w.Left), WaitingFor: client.Obstacle(w.WaitingFor)}
+		return client.Waiting{Outcome: s.present(w.Outcome), AgeS: seconds(w.Age), AgeIs: client.Accuracy(w.AgeIs.String()), LeftS: seconds(w.Left), WaitingFor: client.Obstacle(w.WaitingFor)}
 	})}, err
 }
 

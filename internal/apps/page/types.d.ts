@@ -85,6 +85,7 @@ export interface Waiting {
   left_s?: number;
   never_left?: boolean;
   waiting_for: string;
+  barred?: string;
   couriers?: string[];
   no_courier?: string;
 }

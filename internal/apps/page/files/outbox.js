@@ -6,7 +6,7 @@ import { book, sentMessage } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers, noteWishes } from "./couriers.js";
 import { attempt, button, count, make, part, update } from "./dom.js";
 import { draftEvents, drafts } from "./drafts.js";
-import { ageOf, describe, obstacle } from "./words.js";
+import { ageOf, describe, obstacle, obstacleOf } from "./words.js";
 
 const mostPages = 4;
 const pageSize = 1024;
@@ -83,7 +83,7 @@ for (const events of [changes, draftEvents]) events.addEventListener("change", s
  * @param {boolean} whole as for courierNotes
  */
 function waitingRow(message, whole) {
-  const { id, to, age_s, age_is, waiting_for } = message;
+  const { id, to, age_s, age_is } = message;
   const stop = async () => {
     if (!confirm(`Cancel this message to ${to}?`)) return;
     const outcome = await cancel(id, cancelSeconds);
@@ -95,7 +95,7 @@ function waitingRow(message, whole) {
     {},
     make("b", {}, `To ${to}`),
     message.state === "pending" ? button("Cancel", id, () => attempt("waiting", stop)) : make("span", {}, "Not confirmed"),
-    make("span", { class: "quiet" }, `It has waited for ${ageOf(age_s, age_is)}. ${obstacle(to, waiting_for)}`),
+    make("span", { class: "quiet" }, `It has waited for ${ageOf(age_s, age_is)}. ${obstacle(to, obstacleOf(message))}`),
     ...courierNotes(message, "span", outbox, whole),
     ...(mayAskCouriers(message) ? [button(courierLabel, id, () => attempt("waiting", () => askCouriers(id, outbox)))] : []),
   );

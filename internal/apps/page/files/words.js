@@ -105,11 +105,18 @@ export function obstacle(to, waitingFor) {
 }
 
 /**
+ * A bar comes first, unless the message only waits for this node's friends.
+ * @param {Partial<import("../types.js").Waiting>} waiting
+ */
+export const obstacleOf = ({ waiting_for, barred }) => (barred && waiting_for !== "copies" ? barred : waiting_for);
+
+/**
  * @param {Pick<Entry, "reason" | "no_such_person" | "cancelled" | "with"> & { state?: string }} message one that was sent
  * @param {Partial<import("../types.js").Waiting>} [waiting] what the outbox says of it
  * @returns {State}
  */
-export function describe({ state, reason, no_such_person, cancelled, with: to }, { waiting_for: waitingFor, never_left } = {}) {
+export function describe({ state, reason, no_such_person, cancelled, with: to }, waiting = {}) {
+  const [waitingFor, { never_left }] = [obstacleOf(waiting), waiting];
   if (state === "delivered") return ["good", "Delivered", cancelled ? "It was too late to cancel it." : ""];
   if (state !== "failed" && cancelled) return ["wait", "Cancelling", ""];
   if (state !== "failed") return ["wait", "Waiting", `The node has it, and keeps trying. ${obstacle(to, waitingFor)}`];
