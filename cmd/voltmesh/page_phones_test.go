@@ -24,9 +24,11 @@ func TestAClinicAndAHomeInABrowser(t *testing.T) {
 func TestTheHistoryKeepsNoWorkingLinkInABrowser(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	clinic := enroll(newAuthority(t), "clinic")
+	authority := newAuthority(t)
+	clinic, home := enroll(authority, "clinic"), enroll(authority, "home")
+	befriend(clinic, home)
 	clinic.do("wifi", "on", "--address", freeAddress())
-	browse(t, "signed-out.test.js", map[string]*member{"clinic": clinic})
+	browse(t, "signed-out.test.js", map[string]*member{"clinic": clinic, "home": home})
 }
 
 func TestWarningsInABrowser(t *testing.T) {

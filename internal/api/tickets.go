@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -11,9 +12,9 @@ import (
 // Tickets are the part of a [Backend] that lets a link sign a browser in only once.
 type Tickets interface {
 	TicketKey() access.TicketKey
-	// These are like those of [access.Register].
+	// These are like those of [access.Register]. Spend fails while the node may lack the record of an earlier trade.
 	Spent(access.Ticket) bool
-	Spend(_ context.Context, _ access.Ticket, claim string) bool
+	Spend(_ context.Context, _ access.Ticket, claim string) (allowed bool, _ error)
 }
 
 const (
@@ -49,8 +50,8 @@ func (s *server) redeem(r *http.Request) (any, error) {
 	if !ok || len(claim) < leastClaim {
 		return nil, badRequest("send a link's ticket in place of the token, and a random Idempotency-Key of at least %d characters", leastClaim)
 	}
-	if !s.backend.Spend(r.Context(), ticket, claim) {
-		return nil, errSpent
+	if allowed, err := s.backend.Spend(r.Context(), ticket, claim); !allowed {
+		return nil, cmp.Or(err, error(errSpent))
 	}
 	return map[string]string{"token": ticket.Token}, nil
 }

@@ -94,3 +94,18 @@ test("the owner's link is dead too, also after a crash", async () => {
   await start("clinic");
   await isDead(page, link);
 });
+
+test("a link opens a node that is catching up, and is used up once that has ended", async () => {
+  await kill("home");
+  await kill("clinic");
+  await start("clinic", { wiped: true });
+  const link = await voltmesh("clinic", ["page"]);
+  const page = await visit(link, phone);
+  await see(page, "#name", "clinic");
+  const hasTicket = () => localStorage.getItem("token")?.startsWith("once.");
+  assert.equal(await page.evaluate(hasTicket), true);
+  await start("home");
+  while (await page.evaluate(hasTicket)) await page.waitForTimeout(100);
+  await signOut(page);
+  await isDead(page, link);
+});

@@ -58,6 +58,7 @@ async function request(method, path, { body, headers, wait = 0 }) {
   } catch (cause) {
     throw new Error("the node does not answer", { cause });
   }
+  if (response.status === 401 && !headers?.Authorization) await tradeTicket(); // this call may have crossed that trade
   if (response.status === 401 && !headers?.Authorization && token === localStorage.getItem("token")) {
     localStorage.removeItem("token"); // the node has a new one
     location.reload();
@@ -106,6 +107,7 @@ export const isTicket = (token) => token.startsWith("once.");
 
 /**
  * Trades a ticket for its token. The claim lets only this browser ask again, until it has signed in.
+ * A node that is catching up trades none, and the ticket then stands for the token until tradeTicket succeeds.
  * @param {string} ticket
  * @returns {Promise<string>}
  */
@@ -113,7 +115,21 @@ async function redeem(ticket) {
   const claim = localStorage.getItem("claim") ?? crypto.getRandomValues(new Uint32Array(8)).join("-");
   localStorage.setItem("claim", claim);
   const headers = { Authorization: `Bearer ${ticket}`, "Idempotency-Key": claim };
-  return (await call("POST", "redeem", { headers })).token;
+  try {
+    return (await call("POST", "redeem", { headers })).token;
+  } catch (error) {
+    if (error instanceof Refusal && error.status === 503) return ticket;
+    throw error;
+  }
+}
+
+/** Trades the ticket that this browser may still have in place of its token. If that is refused, so is the next call. */
+export async function tradeTicket() {
+  const ticket = localStorage.getItem("token") ?? "";
+  const token = isTicket(ticket) ? await redeem(ticket).catch(() => ticket) : ticket;
+  if (token === ticket || localStorage.getItem("token") !== ticket) return;
+  localStorage.setItem("token", token);
+  localStorage.removeItem("claim");
 }
 
 /**
@@ -140,7 +156,7 @@ export async function signIn(text) {
   }
   localStorage.setItem("token", token);
   localStorage.setItem("came by", given);
-  localStorage.removeItem("claim");
+  if (!isTicket(token)) localStorage.removeItem("claim");
 }
 
 /** Says which node the token is for. One address can lead to several in turn, as through a tunnel. */

@@ -1,6 +1,6 @@
 // What a browser that several people use keeps of each, and shows to the next.
 
-import { isPerson, isTicket, signedIn, thisNode, tokenIn } from "./api.js";
+import { isPerson, signedIn, thisNode, tokenIn } from "./api.js";
 import { onSubmit } from "./dom.js";
 import { drafts, forget } from "./drafts.js";
 
@@ -22,10 +22,11 @@ const recordOf = (link) => `link ${[...tokenIn(link)].reduce((sum, letter) => (3
 
 /**
  * The node itself refuses a ticket that comes again. A link that holds a token, as 0c78beb7 printed them, only this browser can.
+ * The same goes for a ticket that a node which was catching up has not traded.
  * @param {string} link that has come by the address bar, and was good
  */
 export function noteLink(link) {
-  if (!isTicket(tokenIn(link))) localStorage.setItem(recordOf(link), "opened");
+  if (tokenIn(link) === localStorage.getItem("token")) localStorage.setItem(recordOf(link), "opened");
 }
 
 /**
