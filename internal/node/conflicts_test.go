@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -183,4 +184,42 @@ func TestTownsThatRejoinFindTheirNamesakesWhateverTheKeys(t *testing.T) {
 			t.Errorf("seed %d: the homes are not warned", seed)
 		}
 	}
+}
+
+// The clinic has written to the first home. It loses its disk, and so its cache, while the other home keeps trying to write to it.
+func TestASenderThatLosesItsDiskDoesNotTurnToTheOtherHome(t *testing.T) {
+	bothWays(t, "it knew of the conflict", func(t *testing.T, knew bool) {
+		for seed := uint64(10); seed < 26; seed++ {
+			const clinic = "n5"
+			net := withNamesake(t, sim.Options{Seed: seed}, "n0", "n11", line(12)...)
+			net.Cut("n7", "n8")
+			net.Run(2 * time.Minute)
+			deliver(t, net, clinic, "n0", 10*time.Second)
+			if knew {
+				net.Restore("n7", "n8")
+				if !net.RunUntil(time.Minute, func() bool { return warnedOf(net, "n0", clinic) }) {
+					t.Fatalf("seed %d: the clinic is not warned", seed)
+				}
+			}
+			net.Kill("n0")
+			net.Send(clinic, offer("n0", 10))
+			net.Send("n11", offer(clinic, 10))
+			net.Run(time.Minute)
+			net.Kill(clinic)
+			net.Wipe(clinic)
+			net.Restore("n7", "n8")
+			net.Run(30*time.Second + time.Duration(seed)*time.Second)
+			for _, friend := range []identity.Name{"n4", "n6"} {
+				net.Change(clinic, friend, func(c *radio.Conditions) { c.Loss = 0.1 * float64(seed%4) })
+			}
+			net.Start(clinic)
+			if net.Run(2 * time.Minute); len(net.Inbox("n11"))+len(net.Inbox(clinic)) > 0 {
+				t.Errorf("seed %d: the other home has %d letters, and the clinic %d of its", seed, len(net.Inbox("n11")), len(net.Inbox(clinic)))
+			}
+			net.Kill("n11")
+			if net.Start("n0"); knew && !net.RunUntil(3*time.Minute, func() bool { return len(net.Inbox("n0")) == 2 }) {
+				t.Errorf("seed %d: the first home has %d letters", seed, len(net.Inbox("n0")))
+			}
+		}
+	})
 }

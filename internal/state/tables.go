@@ -13,4 +13,6 @@ const (
 	People
 	// Tallies has the answers to roll calls.
 	Tallies
+	// KeyChoices says which keys the node keeps to, for each name that two nodes hold.
+	KeyChoices
 )

@@ -18,6 +18,9 @@ type conflictPeer struct {
 	passed            int // of those that the set has added
 }
 
+// LacksConflicts reports whether the friend has just shown other conflicts than this node has.
+func (p *Peer) LacksConflicts() bool { return p.conflicts.asks }
+
 // conflictDigest goes by names alone, since two nodes may hold different proofs for a name with three keys.
 func conflictDigest(set *identity.Notices) (sum uint64) {
 	for _, c := range set.Conflicts(0) {

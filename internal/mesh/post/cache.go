@@ -31,7 +31,10 @@ func (s *Service) noteChange(now time.Duration) {
 
 // use binds the node to a peer's key, should its name turn out to have another.
 func (s *Service) use(now time.Duration, p *peer) {
-	if !p.used {
+	if p.used {
+		return
+	}
+	if user, ok := s.User.(ClosingUser); !ok || user.TakesMail(now) {
 		p.used = true
 		s.noteChange(now)
 	}

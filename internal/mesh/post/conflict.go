@@ -53,6 +53,9 @@ func (s *Service) Befriend(card identity.Certificate) {
 		s.compare(p, card)
 		s.Forget(card.Name)
 	}
+	if s.inConflict(card.Name.ID()) {
+		s.cardsTaken++
+	}
 }
 
 // refuses reports whether a name has two keys of which neither is in use. The status names it from then on.

@@ -83,6 +83,9 @@ func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
 	if r.ports[slot].gossip.Differs() { // the next part takes a round trip, or more if it is lost
 		r.ComparingUntil = max(r.ComparingUntil, now+3*2*r.Links.At(slot).ExpectedDelay())
 	}
+	if r.ports[slot].gossip.LacksConflicts() { // that is rare, so there is time for several resends
+		r.ComparingUntil = max(r.ComparingUntil, now+3*time.Second+3*2*r.Links.At(slot).ExpectedDelay())
+	}
 	r.Links.Wake(slot)
 	return err
 }
