@@ -34,7 +34,13 @@ Gossip stops at 0c78beb7, but directory messages pass through it. So an answer a
 **A wrong guess:** that each anchor could warn its own member. The two homes' fields are one field, so an anchor's word goes to the nearer. With real processes and a friend on 0c78beb7 at each home, one home stayed unwarned in one of two runs.
 Now every node that the field reaches tells it once, and five of five runs held.
 
-Conflicts are saved in the cache, like the keys in use. Every node has them, so friends bring back what one loses. A node that has lost its cache has no key in use either, and so waits.
+Conflicts are saved in the cache, like the keys in use. Every node has them, so friends bring back what one loses.
+
+**A wrong guess:** that a node which has lost its cache has no key in use either, and so waits. The other home's datagram can come before the friend's gossip, and its key then counted as used. In 5 of 40 simulations of one lost disk, the waiting letter went to that home.
+Now each conflict that concerns a node is a row in its log, with the keys that it keeps to. That also spares it the wait. A node that was off when the conflict was found has no row, and 2 of 60 such runs still failed.
+So a datagram that is only put by binds to no key, and a node that has just started hears no mail for 3 s once a friend shows conflicts that it lacks. Then 500 of 500 held, with up to 30% loss.
+
+**Not built:** a row for every correspondent's key. It would also hold behind friends on 0c78beb7, but costs a record and its copies for each new name.
 
 ## What a node does
 
