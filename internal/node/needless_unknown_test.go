@@ -150,11 +150,22 @@ func TestABacklogWithAVerdictStillEndsTheEra(t *testing.T) {
 
 // Each end's friend restarts as it loses its disk, so both catch-ups are blind, and no clock has timed the letter.
 func TestALetterThatFailedBeforeItLeftExpiresThoughBothEndsLoseDisks(t *testing.T) {
+	expiresAfterLossesAtBothEnds(t, 0)
+}
+
+func TestALetterThatFailedBeforeItLeftStaysSoThroughTrims(t *testing.T) {
+	expiresAfterLossesAtBothEnds(t, 2)
+}
+
+func expiresAfterLossesAtBothEnds(t *testing.T, trims int) {
 	bothWays(t, "the era ends", func(t *testing.T, ends bool) {
 		w := twoTowns(t, 1, 1, 10_000)
 		w.each(w.Kill, "clinic", "c1")
 		ids := w.write(0, "m1")
 		w.cancels(ids[0])
+		for range trims {
+			w.trims("home")
+		}
 		w.covered("home")
 		w.each(w.Kill, "home", "h1")
 		if w.each(w.Wipe, "home", "clinic"); ends {
