@@ -61,6 +61,16 @@ func (s *Sender) MayHaveLost(to identity.Name, key letter.Key) (outbox.Owed, boo
 	return outbox.Owed{}, false
 }
 
+// Since is the number of the oldest alert that has that letter.
+func (s *Sender) Since(to identity.Name, key letter.Key) mark.Mark {
+	for _, r := range s.named(to) {
+		if s.keyOf(r) == key {
+			return r.of.number
+		}
+	}
+	return mark.Mark{}
+}
+
 // Settled keeps a letter's verdict.
 func (s *Sender) Settled(m *outbox.Letter) {
 	for _, r := range s.named(m.To()) {

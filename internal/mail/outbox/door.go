@@ -33,6 +33,8 @@ type Author interface {
 	WriteOwed(now time.Duration, to identity.Name, urgent bool) error
 	// MayHaveLost reports whether it may have written a letter with that key, which the log lacks.
 	MayHaveLost(to identity.Name, key letter.Key) (Owed, bool)
+	// Since returns the first record that accepted a letter with that key, or none if the letter is not its own.
+	Since(to identity.Name, key letter.Key) mark.Mark
 	// WriteLost writes any such letter again.
 	WriteLost(now time.Duration, key letter.Key) error
 	// Settled is told of each keyed letter whose outcome can now be shown. It may be forgotten from then on.

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -18,5 +19,6 @@ func (noAuthor) Shared(BodyID) (Shared, bool)                       { return Sha
 func (noAuthor) Storing(identity.Name) bool                         { return false }
 func (noAuthor) WriteOwed(time.Duration, identity.Name, bool) error { return nil }
 func (noAuthor) MayHaveLost(identity.Name, letter.Key) (Owed, bool) { return Owed{}, false }
+func (noAuthor) Since(identity.Name, letter.Key) mark.Mark          { return none }
 func (noAuthor) Settled(*Letter)                                    {}
 func (noAuthor) WriteLost(time.Duration, letter.Key) error          { return nil }

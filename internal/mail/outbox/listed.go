@@ -21,7 +21,7 @@ func (o *Outbox) hasHadLapse(m *message, lapsed *feed.Names) bool {
 // that the log has lost.
 func (o *Outbox) mayRepeat(m *message, lapse bool, c *feed.Cursor, lapsed *feed.Names) bool {
 	accepted := o.log.Key(o.placeOf(m))
-	if !c[finals].KnownFrom(o.log, accepted) {
+	if !c[finals].KnownFrom(o.log, accepted) || o.mayRepeatForAuthor(m, &c[finals]) {
 		return true
 	}
 	switch {
@@ -31,6 +31,15 @@ func (o *Outbox) mayRepeat(m *message, lapse bool, c *feed.Cursor, lapsed *feed.
 		return !c[lapses].KnownFrom(o.log, none) || o.log.Past.Spliced(m.number.Term)
 	}
 	return !c[lapses].KnownFrom(o.log, accepted)
+}
+
+// mayRepeatForAuthor is for a letter that an Author may have written before, as it does again if the log loses the first.
+func (o *Outbox) mayRepeatForAuthor(m *message, read *feed.Trail) bool {
+	if !m.tag.Keyed() || read.KnownFrom(o.log, none) {
+		return false
+	}
+	since := o.author.Since(m.to.name, m.tag.Key())
+	return !since.None() && !read.KnownFrom(o.log, o.log.Key(since))
 }
 
 // noteListed keeps a cursor's names true. A possible repeat drops no name, as that may be of the very next lapse.
