@@ -170,7 +170,7 @@ func (h *History) records(c codec) {
 }
 
 // These bits lie above a read's reader, or an outcome's state.
-const recoveredBit, warnedBit = 2, 16
+const recoveredBit, warnedBit, polledBit = 2, 16, 32
 
 // flags moves the reader and the marks as one number.
 func (r *Read) flags(c codec) {
@@ -181,12 +181,12 @@ func (r *Read) flags(c codec) {
 	}
 }
 
-// flags moves the state and the mark as one number.
+// flags moves the state and the marks as one number.
 func (o *Outcome) flags(c codec) {
-	before := int(o.State) | bit(o.Warned, warnedBit)
+	before := int(o.State) | bit(o.Warned, warnedBit) | bit(o.Polled, polledBit)
 	moved := before
 	if field(c, &moved, 0); moved != before {
-		o.State, o.Warned = State(moved&^warnedBit), moved&warnedBit != 0
+		o.State, o.Warned, o.Polled = State(moved&^(warnedBit|polledBit)), moved&warnedBit != 0, moved&polledBit != 0
 	}
 }
 

@@ -99,10 +99,20 @@ func (c *client) poll(a *alert) {
 	}
 }
 
-func (c *client) ofAnAlert(id string) bool {
-	return slices.ContainsFunc(c.alerts, func(a *alert) bool {
-		return slices.ContainsFunc(a.letters, func(w watched) bool { return w.id == id })
-	})
+// leavesToItsAlert reports whether an outcome that the cursor lists is recorded by askForAlerts. A final state that it
+// has listed before is not, as that repeat must be judged.
+func (c *client) leavesToItsAlert(id string, state history.State) bool {
+	for _, a := range c.alerts {
+		if i := slices.IndexFunc(a.letters, func(w watched) bool { return w.id == id }); i >= 0 {
+			w := &a.letters[i]
+			repeat := w.listed == state && !state.Open()
+			if !state.Open() && a.accepted { // the history has no state from before that
+				w.listed = state
+			}
+			return !repeat
+		}
+	}
+	return false
 }
 
 // askForAlerts records each change in the state of a name. One that the alert no longer has is forgotten.
@@ -125,7 +135,7 @@ func (c *client) askForAlerts() {
 			}
 			if state != w.state {
 				w.state = state
-				s.net.play.recordOutcome(s, w.id, state)
+				s.net.play.recordOutcome(s, w.id, state, true)
 			}
 		}
 	}

@@ -58,9 +58,10 @@ type call struct{ broken func() }
 
 // A watched message is one whose state a client with no cursor asks for by its id.
 type watched struct {
-	id    string
-	state history.State
-	due   bool // to be asked for even though it is final
+	id     string
+	state  history.State
+	due    bool          // to be asked for even though it is final
+	listed history.State // by the cursor, for a name of an alert
 }
 
 // become gives the client its kind.
@@ -184,7 +185,7 @@ func (c *client) askForEach() {
 			continue
 		}
 		if state != w.state {
-			s.net.play.recordOutcome(s, w.id, state)
+			s.net.play.recordOutcome(s, w.id, state, true)
 		}
 		w.state, w.due = state, false
 	}
@@ -312,11 +313,12 @@ func (c *client) gotMessage(m mail.Message, reader int) {
 }
 
 func (c *client) gotOutcome(o mail.Outcome) {
-	if o == mail.Gap || c.ofAnAlert(o.ID) || c.ofItsProgram(o.ID, false) {
+	state := history.StateOf(string(o.State), string(o.Reason))
+	if o == mail.Gap || c.leavesToItsAlert(o.ID, state) || c.ofItsProgram(o.ID, false) {
 		return
 	}
 	if p := c.station.net.play; p != nil {
-		p.recordOutcome(c.station, o.ID, history.StateOf(string(o.State), string(o.Reason)))
+		p.recordOutcome(c.station, o.ID, state, false)
 	} else {
 		c.outcomes = append(c.outcomes, Outcome{o, c.station.shard.now})
 	}
