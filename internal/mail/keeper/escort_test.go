@@ -17,16 +17,21 @@ type onward struct {
 
 func (o *onward) Escort(time.Duration, identity.Name, []byte) { o.sent++ }
 
-// entrust gives a new keeper a note, and that many requests that wait for it.
+// entrust gives a new keeper a note, and that many requests that wait for it. Every second one is for the keeper itself.
 func entrust(t *testing.T, note Message, requests int) (*visit, *onward) {
 	d, o := (&desk{T: t}).boot(0), new(onward)
 	d.keeper.escorts = o
 	v := d.ask().tell(note)
 	request := Message{Verb: Escort, After: v.stream.Acked(), Sealed: []byte("take it")}
-	for range requests {
-		v.tell(request)
+	for i := range requests {
+		if i%2 == 0 {
+			v.tell(request)
+		} else {
+			d.keeper.Await("owner", Gate{v.token, request.After}, func(time.Duration) { o.sent++ })
+		}
 	}
-	if o.sent != 0 {
+	d.keeper.Await("owner", Gate{Token: v.token + 1}, func(time.Duration) { t.Error("the gate of another session has opened") })
+	if d.keeper.Advance(0); o.sent != 0 {
 		t.Fatal("a request left before its note was synced")
 	}
 	return v, o
@@ -50,7 +55,7 @@ func TestARequestNeverLeavesWithoutItsNote(t *testing.T) {
 		"the write hangs":   {batch(1, 1), func(v *visit) { v.keeper.Advance(hungAfter) }},
 		"a patch is missed": {patched(1, bytes.Repeat([]byte("text"), 30)), func(v *visit) { v.tell(batch(2, 2)) }},
 	} {
-		v, o := entrust(t, c.note, 1)
+		v, o := entrust(t, c.note, 2)
 		c.then(v)
 		v.sync()
 		if v.keeper.Advance(hungAfter); o.sent != 0 {

@@ -14,9 +14,10 @@ type FrameKind byte
 
 // From an owner to its keeper.
 const (
-	Ask   FrameKind = 0x20 + iota // begins a session
-	Put                           // has a segment
-	Probe                         // the same, and wants a reply at once
+	Ask      FrameKind = 0x20 + iota // begins a session
+	Put                              // has a segment
+	Probe                            // the same, and wants a reply at once
+	TersePut                         // a Put that a Synced may answer
 )
 
 // From a keeper to an owner.
@@ -25,6 +26,7 @@ const (
 	Reply                            // has a segment, and says how far the keeper has synced
 	Stale                            // that token is not the latest
 	Stranger                         // answers the question of a node that is no friend of the keeper's; with no question, it is a farewell
+	Synced                           // a Reply with only Stored, which is also its acknowledgement; the room is ample, and about as last told
 )
 
 // A Frame is one datagram between an owner and a keeper. Each kind uses some of the fields.
@@ -73,6 +75,8 @@ func (f *Frame) Encode() []byte {
 	switch f.Kind {
 	case Stale:
 		return append(b, f.Proof...)
+	case Synced:
+		return binary.AppendUvarint(b, f.Stored)
 	case Greet, Reply:
 		b = binary.AppendUvarint(b, f.Stored)
 		b = binary.AppendUvarint(b, uint64(min(max(0, f.Room+f.Spare)/RoomUnit, maxRoom)))
@@ -103,7 +107,10 @@ func ParseFrame(b []byte) (Frame, error) {
 		if f.Token = r.Uint32(); r.Len() > 0 {
 			f.Proof = r.Rest()
 		}
-	case Put, Probe:
+	case Synced:
+		f.Token, f.Stored = r.Uint32(), r.Uvarint()
+		f.Ack = f.Stored
+	case Put, Probe, TersePut:
 		f.Token, f.Segment = r.Uint32(), stream.ReadSegment(r)
 	case Greet, Reply:
 		f.Token, f.Stored = r.Uint32(), r.Uvarint()

@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/stream"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A desk is a keeper with one owner, whose part the test plays.
@@ -243,7 +244,15 @@ func FuzzDecoders(f *testing.F) {
 	f.Add((&Message{Verb: Escort, After: 9, Sealed: []byte{1}}).Encode())
 	f.Add((&Message{Verb: Piece, Sealed: []byte{1}}).Encode())
 	f.Add((&label{refilled: true}).encode())
+	f.Add((&Frame{Kind: Synced, Stored: 300}).Encode())
+	f.Add(Gate{7, 300}.Before([]byte{1}))
+	f.Add(slices.Concat(wire.AppendBytes(nil, new(batch(3, 4)).Encode()), wire.AppendBytes(nil, new(batch(5, 5)).EncodeAfter(run(3, 4).Mark))))
 	f.Fuzz(func(t *testing.T, b []byte) {
+		if gate, request, ok := CutGate(b); ok {
+			if again, rest, ok := CutGate(gate.Before(request)); !ok || again != gate || !slices.Equal(rest, request) {
+				t.Fatal(gate, again, ok)
+			}
+		}
 		if frame, err := ParseFrame(b); err == nil {
 			if again, err := ParseFrame(frame.Encode()); err != nil || !reflect.DeepEqual(again, frame) {
 				t.Fatal(frame, again, err)

@@ -9,18 +9,32 @@ import (
 // escort spares a letter that has gone ahead the round trip to a friend. The note of its era goes to the first friend on its
 // way, with the request. That friend sends the request on once it has synced the note, so the letter leaves no sooner than
 // it is safe. Here it counts as having left from now on.
+//
+// A short letter for a friend on a thin link does the same with its body, which saves two packets.
 func (q *queue) escort(now time.Duration) {
 	office, m := q.o.Escorts, q.next
-	if office == nil || m == nil || !m.bound || m.left || len(q.asks) > 0 || !q.hasDrafts(now, m) || !q.idle(now) ||
-		!q.path.MaySend(false) || !q.reached(m.ready, maillog.Durable) {
+	if office == nil || m == nil || !m.bound || m.left || len(q.asks) > 0 || !q.path.MaySend(false) {
 		return
 	}
-	if q.escorted = m; q.nextPart(now).of == m {
+	drafted := q.hasDrafts(now, m) && q.idle(now)
+	if !drafted && (m.size > longestGated || !office.GoesDirect(q.to.name)) || !q.reached(m.ready, maillog.Durable) {
+		return
+	}
+	switch q.escorted = m; {
+	case q.nextPart(now).of != m:
+	case drafted:
 		if entrust := q.o.log.Copier.Escort(now, office.FirstHop(now, q.to.name), m.ready); entrust != nil {
 			datagram, parts := q.pack(now)
 			q.path.Sent(now, q.o.Serial, len(datagram), cargo{parts, q.newest, now})
 			entrust(office.Entrust(now, q.to.name, datagram))
 		}
+	default:
+		if gate, ok := q.o.log.Copier.Gate(now, q.to.name, m.ready); ok {
+			q.sendParts(now, &gate)
+		}
 	}
 	q.escorted = nil
 }
+
+// longestGated leaves room for the gate in a datagram. A longer letter would not share a radio's frame with its note anyway.
+const longestGated = 400

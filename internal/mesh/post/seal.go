@@ -69,7 +69,19 @@ func (h header) nonce(from wire.ID) []byte {
 
 type pair struct {
 	cipher.AEAD
-	key [chacha20poly1305.KeySize]byte
+	key    [chacha20poly1305.KeySize]byte
+	theirs identity.ExchangeKey
+}
+
+// open decrypts a datagram's text in place. One that has come direct has no tag, so its link must have proved this pair's key.
+func (c *pair) open(packet *relay.Packet, nonce, sealed, authenticated []byte) (text []byte, genuine bool) {
+	if packet.VouchedBy == nil {
+		text, err := c.Open(sealed[:0], nonce, sealed, authenticated)
+		return text, err == nil
+	}
+	pad := PadOf(&c.key, nonce)
+	pad.XOR(sealed, 0)
+	return sealed, *packet.VouchedBy == c.theirs
 }
 
 // pairCipher derives the key that two nodes share from their certified keys alone. A first contact thus needs no
@@ -85,5 +97,5 @@ func pairCipher(self identity.Self, name identity.Name, key identity.ExchangeKey
 		return nil, err
 	}
 	aead, err := chacha20poly1305.NewX(secret)
-	return &pair{aead, [chacha20poly1305.KeySize]byte(secret)}, err
+	return &pair{aead, [chacha20poly1305.KeySize]byte(secret), key}, err
 }

@@ -18,6 +18,9 @@ func (p *Packet) crossing() []byte {
 	if p.abridged() {
 		return p.Abridged.Payload
 	}
+	if p.direct {
+		return p.Payload[:len(p.Payload)-tagSize]
+	}
 	return p.Payload
 }
 

@@ -79,17 +79,25 @@ func (w *speller) packet(b []byte) []byte {
 	if p.spelt = nil; p.Unsealed {
 		return w.unsealed(b)
 	}
+	if p.direct {
+		return w.direct(b)
+	}
 	var space [mostOptions]byte
 	options := p.appendOptions(space[:0])
 	if w.roomy {
 		options = p.appendSpare(options, w.now)
 	}
+	return w.payload(w.address(w.address(p.appendFront(b, p.Hops+1, options), p.source()), p.To))
+}
+
+// appendFront encodes all that comes before the addresses.
+func (p *Packet) appendFront(b []byte, hops int, options []byte) []byte {
 	b = append(b, p.kindByte()|wire.Bit(p.Upkeep, upkeepBit)|wire.Bit(p.Congested, congestedBit)|wire.Bit(p.near, nearBit)|
 		wire.Bit(len(options) > 0, optionsBit))
-	if b = binary.AppendUvarint(b, uint64(p.Hops+1)); len(options) > 0 {
+	if b = binary.AppendUvarint(b, uint64(hops)); len(options) > 0 {
 		b = wire.AppendBytes(b, options)
 	}
-	return w.payload(w.address(w.address(b, p.source()), p.To))
+	return b
 }
 
 func (w *speller) payload(b []byte) []byte {
@@ -150,7 +158,9 @@ func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
 	}
 	r := listener{phrases: t, in: in, seq: seq}
 	from := r.address()
-	p.From, p.FromAnchors, p.To = from.ID, from.Anchors, r.address()
+	if p.From, p.FromAnchors = from.ID, from.Anchors; p.Hops != directHops {
+		p.To = r.address()
+	}
 	return r.payload(p)
 }
 

@@ -12,7 +12,28 @@ import (
 // Escort gives a friend the one copy that a record lacks to be Safe. It returns a function that hands the friend a signal
 // to send on once it has synced that. It returns nil, and does nothing, if another friend's answer would come sooner.
 func (c *Copier) Escort(now time.Duration, name identity.Name, record mark.Mark) (entrust func(signal []byte)) {
-	r, f := c.row, c.roster.friend(name)
+	f := c.roster.friend(name)
+	note := c.sendNote(now, f, record)
+	if note == nil {
+		return nil
+	}
+	return func(signal []byte) {
+		f.stream.Write((&keeper.Message{Verb: keeper.Escort, After: note.end, Sealed: signal}).Encode())
+	}
+}
+
+// Gate is like Escort, for a request that the friend itself is to read.
+func (c *Copier) Gate(now time.Duration, name identity.Name, record mark.Mark) (g keeper.Gate, ok bool) {
+	if f := c.roster.friend(name); f != nil && f.terse {
+		if note := c.sendNote(now, f, record); note != nil {
+			return keeper.Gate{Token: f.token, After: note.end}, true
+		}
+	}
+	return g, false
+}
+
+func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *request {
+	r := c.row
 	if f == nil || !r.Reached(batch.Durable, record) || r.Reached(batch.Safe, record) || !r.Reached(batch.Safe, r.Floor) || c.owesMark() {
 		return nil
 	}
@@ -34,9 +55,7 @@ func (c *Copier) Escort(now time.Duration, name identity.Name, record mark.Mark)
 	if b.Place == b.Last {
 		c.unhurried = unhurried{b, now + secondRest}
 	}
-	return func(signal []byte) {
-		f.stream.Write((&keeper.Message{Verb: keeper.Escort, After: note.end, Sealed: signal}).Encode())
-	}
+	return note
 }
 
 // The outcome of the letter has mostly come by then.

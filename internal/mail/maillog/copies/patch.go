@@ -106,7 +106,7 @@ func (c *Copier) copyFor(now time.Duration, f *friend, b *batch.Batch) *request 
 func (f *friend) sendWhole(run mark.Run) {
 	if i := slices.IndexFunc(f.requests, func(r *request) bool { return r.whole != nil && r.Run == run }); i >= 0 {
 		r := f.requests[i]
-		f.stream.Write(r.whole.Encode())
+		f.stream.Write(f.encode(r.whole))
 		f.spared, r.spared, r.whole = f.spared-r.spared, 0, nil
 		f.patchesAt, r.batch.Enclosed = f.heardAt+restAfterMiss, r.batch.Enclosed&^f.bit
 		for _, r := range f.requests[i:] {
