@@ -72,3 +72,24 @@ func TestAnEntryThatOnlyAHungWriteHasIsNotShown(t *testing.T) {
 	w.Start("home")
 	r.gets("m1", "m2")
 }
+
+// The write is of the boot before the image was put back, and the friend first answers while it still hangs.
+func TestAHungWriteThatEndsAfterAnImageIsNotTakenForAClone(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.covered("home")
+	w.Snapshot("home")
+	w.Kill("clinic")
+	w.SetDiskHung("h1", true)
+	w.Send("home", labelled("clinic", "m2", 0))
+	w.Run(resumption)
+	w.restart("home", w.RollbackImage)
+	w.Run(resumption)
+	w.SetDiskHung("h1", false)
+	w.Run(resumption)
+	w.Start("clinic")
+	w.opens("home")
+	w.write(0, "m3")
+	w.reads(resumption, "m1", "m2", "m3")
+}

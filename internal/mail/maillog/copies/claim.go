@@ -111,8 +111,8 @@ func (g *Guard) eraLacks(m mark.Mark) bool {
 }
 
 // knownIn reports whether the friend has already answered this boot, in that life. Only another process with the same key
-// can then have given it a later mark or term.
-func (f *friend) knownIn(life uint32) bool { return f.met && f.metIn == life }
+// can then have given it a later mark or term. An answer does not count while a write that it lists may yet reach the disk.
+func (f *friend) knownIn(life uint32) bool { return f.met && f.metIn == life && !f.undecided }
 
 // believe is for a friend that has proved, in that life, that it holds what the log lacks.
 func (g *Guard) believe(now time.Duration, f *friend, life uint32, later bool) {

@@ -93,6 +93,7 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		return
 	}
 	vague := !f.met && m.Steady && f.readVaguely(now)
+	f.undecided = len(m.Unsynced) > 0 && !f.knownIn(m.Life)
 	g.friends.noteAnswer(now, f, m)
 	if c := g.catchUp; c != nil {
 		g.noteParting(f, m)
