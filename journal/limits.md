@@ -110,6 +110,8 @@ It also leaves the double, and the same false `expired` if the friend is on an i
 
 **Side.** The answer that is right with no image.
 
+**A carried letter is the exception.** It is [`unknown` in both](bugs/expired-before-the-couriers-word.md#the-courier-had-lost-its-disk-too) if its courier has lost records too. A second reader shrank seven such seeds, and failed to refute that: see [below](#a-carried-letter-that-is-unknown).
+
 ### A stolen key
 
 **Histories.** The only friend in reach has been revoked. Or the other friends are merely off. A node that could write nothing starts with the same bytes as one that never heard.
@@ -152,7 +154,7 @@ A peer that is not upgraded is no limit of the design. It keeps its own bugs, K1
 
 ### Lines that 9ca07a8 hid
 
-Nobody has tried to refute this yet.
+A second reader refuted the clause of 128 starts. The rest stands.
 
 **Histories.** 9ca07a8 used one of two files for a person's conversations, and hid the other. She read a letter in the hidden file and then erased that conversation in the other. Or she erased it first, and the letter came later.
 The log cannot place the letter's run or the erasure's, as after lost history or 128 starts. That release wrote no time or order with an erasure, so the disks are the same in both.
@@ -162,9 +164,12 @@ To hide the lines and keep them would be right in neither: the first history wan
 
 **Side.** The lines stay, since she can erase them again and they have no other copy.
 
+**Second reading.** A run is a hash of a term and a boot of 32 bits. So a search finds the term of a forgotten boot, in some billions of hashes for each term. That is a cost and no limit, so that case stays a known issue. It loses nothing, and no search was built.
+Taking every run that the log cannot place for an earlier one was also looked at. It fails for a stand-in that ran later, on a branch that the log lacks, and would erase those letters. Where a term is lost, the disks do not tell the two histories apart.
+
 ### A corrected list after a blind catch-up
 
-Nobody has tried to refute this yet.
+A second reader found that this is no limit, and no wrong answer either.
 
 **Histories.** An alert has been cancelled, and its letter to one name has failed. The node loses its disk, and cannot tell that it got everything back. A list with the same key and that name is then offered.
 It is a new correction. Or it repeats one that was accepted before the cancel, and whose record is lost, while some of its letters have left.
@@ -174,9 +179,12 @@ A second letter to the failed name could arrive twice as well, since the first m
 
 **Side.** The list is accepted, and shows that name as failed from the start. That is true in both.
 
+**Second reading.** An answer that is true in both histories proves no limit. And more could be done: once the first letter is `expired` it never arrives, so a second under a new id would be safe.
+Nothing false is said, and the name is shown as failed at once, so it stays among the known issues of refused mail.
+
 ### Two renewals with no order
 
-Nobody has tried to refute this yet.
+A second reader agrees that this is a safe refusal, and no limit.
 
 **Histories.** A node with no date, or a wrong one, has lost its disk and given up a friend. Its folder has one link of a person, and that friend returns with the record of another, which has a higher number.
 The folder's link is the newer, made after the loss. Or the folder is an old copy, and the other link replaced it.
@@ -185,9 +193,11 @@ The folder's link is the newer, made after the loss. Or the folder is an old cop
 
 **Side.** The folder's link is refused, which is safe in both. One more renewal outranks the two.
 
+**Second reading.** Nothing is lost or false, so nothing was built.
+
 ### A restored authority
 
-Nobody but its author has yet tried to refute this.
+A second reader failed to refute this.
 
 **Histories.** The authority revokes generation 0, and later gives the name to new keys, with a release that writes no date. Or it gives the name to those keys, which are then stolen, is restored from a backup, and revokes generation 0.
 Every node gets the same two notices, byte for byte, and so does the authority if it is shown them. The keys must have the name in the first history, and must not in the second.
@@ -199,9 +209,12 @@ The order of arrival differs from node to node, and nodes must agree. Two dates 
 
 **Side.** The higher generation stands. `TestARestoredAuthorityRevokesForgottenKeysThatHaveADate` pins it.
 
+**Second reading.** The best attempt was to let only a dated revocation beat undated keys, since an authority that writes dates does not stop doing so. But a node on 9ca07a8 strips the date from what it passes on.
+So a replacement that runs on it, or is heard only through it, has undated keys after a dated revocation in plain use. Refusing those is no wait that ends by itself: no dated copy need ever come.
+
 ### A name that was given twice
 
-Nobody but its author has yet tried to refute this.
+A second reader failed to refute this.
 
 **Histories.** A town is cut off, and has one smith. Beyond the cut a copy of the authority has enrolled another, or it has not. The town's nodes see the same, and must deliver its mail in the second history.
 
@@ -209,15 +222,36 @@ Nobody but its author has yet tried to refute this.
 
 **Side.** Deliver, and warn the sender later.
 
+**Second reading.** A wait for the rest of the network would stop every town that is cut off, and the other home leaves no trace inside it.
+
 ### A printed link
 
-Nobody but its author has yet tried to refute this.
+A second reader failed to refute this.
 
 **Histories.** A link holds a token. Its owner has signed out, and pastes or scans it again. Or the next user copies it from the history, and pastes it. The browser and the node see the same.
 
 **Tried.** Spending such a token at its first use would end every program and phone that has it, since it is also what `person add` printed. [New links](links-that-work-once.md) are no limit.
 
 **Side.** It opens, or papers that have been handed out would stop working. The browser refuses it only from the address bar. `sharing.test.js` pins both.
+
+**Second reading.** The browser could refuse a pasted link too, but a private window or another browser gets round that. There the node sees only a good token, as from her own new phone.
+So the only refusal that works is to revoke the token at sign-out. That is safe in both histories, but ends her other devices and programs, which 0c78beb7 promised would go on.
+
+### A carried letter that is unknown
+
+A second reader failed to refute this, on seeds 5600145, 8640101, 77001023, 77001675, 648001601, 850000007 and 931000034, aimed at couriers.
+
+**Histories.** The destination was off, and the letter ran out at its courier. Or it came on, read the letter and was put back to an image. Then the courier and the destination's friend lose their disks. They can be one node, so one lost disk is enough.
+Only those had the receipt and the entry, so every disk that is left is the same in both.
+
+| Attempt | Result |
+|---|---|
+| Say `expired`, since the second history breaks the last assumption | The six of those seeds that were played so pass, and the test of the second history gets a false `expired`. This is the side that a letter with no courier takes. |
+| A damaged store admits only the losses that it can see | The real store already does so, unless its own log or its file of heads is damaged. The first holds the epoch, and the second says where each log ends, so neither can show a friend's copies to be whole. With finer causes it sometimes could. That would help only 5600145, where the simulator reports damage though no record was hit. |
+| A sender that stayed on vouches for the destination | It cannot see a short run of the destination beside the courier. |
+| The courier notes each hand-over at a third node first | It would settle 8640101 and 648001601, whose couriers had other friends on. It is a new record and a new wait, whose only job is to make a true answer definite. |
+
+**Side.** `unknown`, which the promises allow. The judge knows no such cause and was not changed, so it calls about one in 2,000 seeds aimed at couriers a wrong answer.
 
 ## Three that were not won back
 

@@ -14,4 +14,6 @@
 
 **Cost.** A new kind of record. One more byte on each lapse was tried first, and overfilled a friend's share.
 
-**Left.** A trim makes it a plain lapse, and an alert's letters have only those. Those stay a true `unknown` after a lost disk at each end.
+**A trim made it a plain lapse,** which seed 6500987 of `search --aim mail` met. A trim now has a short form of this kind too, of the same size. `TestALetterThatFailedBeforeItLeftStaysSoThroughTrims` shows it.
+
+**Left.** An alert's letters have only plain lapses, and so has a letter that lapsed on both branches of a fork. Those stay a true `unknown` after a lost disk at each end.

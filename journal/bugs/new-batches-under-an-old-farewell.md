@@ -8,6 +8,6 @@
 
 ## The other seeds that never settle
 
-Fourteen more were shrunk: 1650, 1802, 4181 and nine of 2,000 from 646000000, aimed at friends, and 649001092 and 649001781, aimed at the applications.
+Twenty-seven more were shrunk. Aimed at friends, they are 1650, 1802, 4181, nine of 2,000 from 646000000, six of 2,000 from 666000000, and five from 850000000. Aimed at the applications, they are 649001092, 649001781, 669000675 and 669000928.
 Each restores a backup, and a card was removed between the node and the friend that has its latest copies. That is [the wait for former friends](a-card-removed-during-a-restore.md), and each node's status says so.
 Played on with those friends given up, none has a loss, a wrong answer or mail that never settles.
