@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/state"
@@ -80,22 +81,22 @@ func TestAChangeAndItsLetterAreRefusedTogether(t *testing.T) {
 
 func TestShortMailPassesLargeRowsOnASlowLink(t *testing.T) {
 	t.Parallel()
-	for _, erase := range []bool{false, true} {
+	second := lineOf("second", nil)
+	for _, later := range []state.Change{{}, {Delete: []state.Range{state.Prefix(lineOf("sec", nil).Key)}}, {Put: []state.Put{second}}} {
+		overtakes := later.Delete != nil || later.Put != nil
 		net, photo := slowHome(t, 1, false)
 		var results []error
 		net.Do("home", func(n *node.Node, now time.Duration) {
 			for _, name := range []string{"first", "second"} {
 				n.Commit(now, state.Change{Put: []state.Put{lineOf(name, photo.Body)}}, func(err error) { results = append(results, err) })
 			}
-			if erase {
-				n.Commit(now, state.Change{Delete: []state.Range{state.Prefix(lineOf("sec", nil).Key)}}, func(error) {})
-			}
+			n.Commit(now, later, func(error) {})
 		})
 		for range 16 {
 			deliver(t, net, "hub", "home", 20*time.Second)
 			net.Run(10 * time.Second)
 		}
-		if len(results) != 2 || results[0] != nil || !errors.Is(results[1], map[bool]error{true: state.ErrDeleted}[erase]) {
+		if len(results) != 2 || results[0] != nil || !errors.Is(results[1], map[bool]error{true: state.ErrOvertaken}[overtakes]) {
 			t.Fatal(results)
 		}
 		net.Kill("home")
@@ -104,10 +105,34 @@ func TestShortMailPassesLargeRowsOnASlowLink(t *testing.T) {
 		net.Run(10 * time.Minute)
 		net.Do("home", func(n *node.Node, now time.Duration) {
 			rows, err := n.Rows(now, lineOf("", nil).Key)
-			if err != nil || len(rows) != map[bool]int{false: 2, true: 1}[erase] || !bytes.Equal(rows[0].Value, photo.Body) {
+			if err != nil || len(rows) != 2-len(later.Delete) || !bytes.Equal(rows[0].Value, photo.Body) || later.Put != nil && len(rows[1].Value) > 0 {
 				t.Error(len(rows), err)
 			}
 		})
+	}
+}
+
+func TestAReaderThatIsAddedAgainOnAnImageOutlastsTheRemovalThatThisLacks(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 100_000)
+	for _, name := range []identity.Name{"again", "moved"} {
+		w.addReader(name)
+	}
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.Run(time.Minute)
+	w.Snapshot("clinic")
+	for _, name := range []identity.Name{"again", "moved"} {
+		w.removeReader(name)
+	}
+	w.Cut("clinic", "c1")
+	w.IgnoreOutcomes("clinic")
+	w.lose("clinic", w.RollbackImage)
+	w.addReader("again")
+	w.takesJust("moved", "m1")
+	w.Restore("clinic", "c1")
+	w.Run(2 * time.Minute)
+	if states := w.readerStates(); len(states) != 1 || states[0].Name != "again" {
+		t.Error(states)
 	}
 }
 

@@ -43,10 +43,10 @@ type Put struct {
 // A pending is a change that has been admitted once, and may have to wait.
 type pending struct {
 	Change
-	since  mark.Mark       // the log's head when it came
-	stages []*copies.Stage // for each chunk, or none
-	start  func(now time.Duration)
-	refuse func(error) // instead
+	overtaken error
+	stages    []*copies.Stage // for each chunk, or none
+	start     func(now time.Duration)
+	refuse    func(error) // instead
 }
 
 // Commit makes a change. It calls done exactly once, perhaps before it returns: with a refusal, or when the change and all
@@ -91,7 +91,7 @@ func (s *Store) Send(now time.Duration, c Change, offer mail.Offer, done func(ma
 	}
 	p.start = func(now time.Duration) {
 		s.config.Mail.Send(now, offer, func(accepted mail.Accepted, err error) {
-			s.unstage(p)
+			s.finish(p)
 			done(accepted, err)
 		})
 	}
@@ -100,11 +100,13 @@ func (s *Store) Send(now time.Duration, c Change, offer mail.Offer, done func(ma
 
 // write logs all of a change or nothing. Unless it refuses, it calls freed once, when the entries are freed with their copies.
 func (s *Store) write(now time.Duration, p *pending, freed func(error)) (wrote bool, _ error) {
-	defer s.unstage(p)
-	if err := cmp.Or(s.admit(&p.Change), s.overtaken(p)); err != nil {
+	if err := cmp.Or(s.admit(&p.Change), p.overtaken); err != nil {
+		s.finish(p)
 		return false, err
 	}
+	s.overtake(p)
 	firstChunks := s.writeChunks(now, p)
+	s.finish(p)
 	before := s.log.Head()
 	s.log.Together(p.size(), func() {
 		s.writeDeletions(now, p.Delete)
@@ -124,16 +126,37 @@ func (s *Store) write(now time.Duration, p *pending, freed func(error)) (wrote b
 	return s.log.Head() != before, nil
 }
 
-// overtaken refuses a change that would bring back what was deleted since it came.
-func (s *Store) overtaken(p *pending) error {
-	for i := range p.Put {
-		for t := range s.index.tombstones.over(p.Put[i].stored()) {
-			if startOf(t.at) == startOf(p.since) && p.since.Less(t.at) {
-				return ErrDeleted
+// spans are the keys that the change touches.
+func (c *Change) spans() (all []span) {
+	for _, r := range c.Delete {
+		all = append(all, r.span)
+	}
+	for _, k := range c.Drop {
+		all = append(all, Only(k).span)
+	}
+	for _, put := range c.Put {
+		all = append(all, Only(put.Key).span)
+	}
+	return all
+}
+
+// overtake is for a change that is being written. An earlier one that still waits would undo it, if they share a key.
+func (s *Store) overtake(p *pending) {
+	for _, earlier := range s.waiting[:slices.Index(s.waiting, p)] {
+		for _, a := range earlier.spans() {
+			if slices.ContainsFunc(p.spans(), func(b span) bool { return a.includes(b) || b.includes(a) }) {
+				earlier.overtaken = ErrOvertaken
 			}
 		}
 	}
-	return nil
+}
+
+// finish is for a change that is written, or never will be.
+func (s *Store) finish(p *pending) {
+	for _, stage := range p.stages {
+		s.log.Copier.Unstage(stage)
+	}
+	p.stages, s.waiting = nil, slices.DeleteFunc(s.waiting, func(other *pending) bool { return other == p })
 }
 
 func (s *Store) writeDeletions(now time.Duration, ranges []Range) {

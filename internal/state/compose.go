@@ -21,32 +21,28 @@ func (x *index) composeDeletion(r Range, head mark.Mark) *deletion {
 			d.addBoot(mark.Mark{Boot: boot})
 		}
 	}
-	x.nameBirths(d)
+	x.nameBoots(d)
 	d.at = mark.Mark{}
 	return d
 }
 
-// nameBirths adds the boots without which a deletion of this boot would miss rows that the index has. It reports whether there were any.
-func (x *index) nameBirths(d *deletion) (added bool) {
+// nameBoots adds those without which a deletion of this boot would miss some record that the log has. It reports whether there were any.
+func (x *index) nameBoots(d *deletion) (added bool) {
 	before := len(d.boots)
-	for _, r := range x.rowsIn(d.span) {
-		for v := range x.versions(r) {
-			for _, birth := range x.births(v) {
-				if !precedes(x.history, birth.at, &d.stamp) {
-					d.addBoot(birth.at)
-				}
-			}
+	for _, m := range x.latest {
+		if !precedes(x.history, m, &d.stamp) {
+			d.addBoot(m)
 		}
 	}
 	return len(d.boots) > before
 }
 
-// extensions returns further records for this boot's deletions, if rows of other boots have turned up that those do not hide.
-// A node runs only one boot at a time, so such rows are older, and only this boot can tell.
+// extensions returns further records for this boot's deletions, if other boots have turned up that have no order with them.
+// A node runs only one boot at a time, so those are older, and only this boot can tell.
 func (x *index) extensions(boot uint32) (all []*deletion) {
 	for t := range x.tombstones.all.Scan {
 		if d := t.deletion; d.at.Boot == boot {
-			if d.boots = slices.Clip(d.boots); x.nameBirths(&d) {
+			if d.boots = slices.Clip(d.boots); x.nameBoots(&d) {
 				all = append(all, &d)
 			}
 		}
@@ -64,7 +60,7 @@ func (x *index) composeWrite(put *Put, head mark.Mark) *write {
 			w.rank = mark.Max(w.rank, x.rank(v).Next())
 		}
 		for _, birth := range x.births(v) {
-			if !slices.ContainsFunc(w.births, func(s stamp) bool { return s.at == birth.at }) && x.hider(k, &birth, w.bias) == nil {
+			if !slices.ContainsFunc(w.births, func(s stamp) bool { return s.at == birth.at }) && !x.hidesBirth(k, &birth, w.bias) {
 				w.births = append(w.births, birth)
 			}
 		}
@@ -73,7 +69,7 @@ func (x *index) composeWrite(put *Put, head mark.Mark) *write {
 	case r != nil && !put.Renew:
 	case put.Born.None() || put.Renew:
 		w.births = []stamp{x.newBirth(k, w.bias, head)}
-	case x.hider(k, &stamp{at: put.Born}, w.bias) == nil:
+	case !x.hidesBirth(k, &stamp{at: put.Born}, w.bias):
 		w.births = []stamp{{at: put.Born}}
 	}
 	if w.births == nil {

@@ -20,7 +20,8 @@ type index struct {
 	owners     map[mail.Tray][]*partition // by table
 	siblings   map[*row][]version         // a row's further versions, which only a fork or a loss brings
 	chunks     map[position]*chunk
-	inherited  map[position]key // see Store.Inherit
+	heldBack   map[position]dropped // what a write replaces once it has all its chunks
+	inherited  map[position]key     // see Store.Inherit
 	tombstones tombstones
 	usage      [classes]usage
 
@@ -94,7 +95,7 @@ const (
 func newIndex(h history) *index {
 	return &index{
 		history: h, positions: positions{numbers: map[mark.Mark]position{}}, owners: map[mail.Tray][]*partition{}, siblings: map[*row][]version{},
-		chunks: map[position]*chunk{}, inherited: map[position]key{}, tombstones: newTombstones(), replacedEarly: map[mark.Mark]bool{},
+		chunks: map[position]*chunk{}, heldBack: map[position]dropped{}, inherited: map[position]key{}, tombstones: newTombstones(), replacedEarly: map[mark.Mark]bool{},
 	}
 }
 

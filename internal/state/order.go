@@ -62,29 +62,30 @@ const (
 
 // positions numbers the terms and boots that an index has met.
 type positions struct {
-	starts  []mark.Mark // with place 0
-	numbers map[mark.Mark]position
-	terms   []mark.Term // in order; it is replaced and never changed, since stamps share it
+	latest  []mark.Mark            // of each
+	numbers map[mark.Mark]position // under place 0
+	terms   []mark.Term            // in order; it is replaced and never changed, since stamps share it
 }
 
 func (p *positions) of(m mark.Mark) position {
 	at, known := p.find(m)
 	if !known {
-		start := mark.Mark{Term: m.Term, Boot: m.Boot}
-		p.numbers[start], p.starts = position(len(p.starts)), append(p.starts, start)
+		p.numbers[startOf(m)], p.latest = position(len(p.latest)), append(p.latest, m)
 		p.addTerms(m.Term)
 		at, _ = p.find(m)
 	}
+	latest := &p.latest[at>>placeBits]
+	latest.Place = max(latest.Place, m.Place)
 	return at
 }
 
 func (p *positions) find(m mark.Mark) (_ position, known bool) {
-	number, known := p.numbers[mark.Mark{Term: m.Term, Boot: m.Boot}]
+	number, known := p.numbers[startOf(m)]
 	return number<<placeBits | position(m.Place), known
 }
 
 func (p *positions) mark(at position) mark.Mark {
-	m := p.starts[at>>placeBits]
+	m := p.latest[at>>placeBits]
 	m.Place = uint64(at & maxPlace)
 	return m
 }

@@ -52,6 +52,7 @@ type deletion struct {
 // A drop ends versions with no tombstone. A trim takes the oldest records first, so they leave the log before it does.
 type drop []dropped
 
+// A dropped has the zero key if it is what a purge has left of a write.
 type dropped struct {
 	key
 	versions []mark.Mark

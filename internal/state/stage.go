@@ -31,7 +31,7 @@ func (c *Change) chunks() iter.Seq2[int, *chunkRecord] {
 
 // begin starts a change at once, or when its chunks have been staged.
 func (s *Store) begin(now time.Duration, p *pending) {
-	p.since = s.log.Head()
+	s.waiting = append(s.waiting, p)
 	copied := 0
 	for _, c := range p.chunks() {
 		if c.class != Local {
@@ -81,11 +81,4 @@ func (s *Store) writeChunks(now time.Duration, p *pending) []mark.Mark {
 		}
 	}
 	return first
-}
-
-func (s *Store) unstage(p *pending) {
-	for _, stage := range p.stages {
-		s.log.Copier.Unstage(stage)
-	}
-	p.stages = nil
 }

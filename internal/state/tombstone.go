@@ -118,28 +118,44 @@ func (x *index) supersedes(t, other *tombstone) bool {
 		(other.at.Term == t.at.Term || !slices.Contains(other.terms, t.at.Term))
 }
 
-// hider returns a tombstone that hides a birth of a key, or nil.
-func (x *index) hider(k key, birth *stamp, bias Bias) *tombstone {
-	for t := range x.tombstones.over(k) {
-		if hides(x.history, &t.stamp, birth, bias) {
-			return t
+// hiders yields the tombstones that hide a birth of a key.
+func (x *index) hiders(k key, birth *stamp, bias Bias) iter.Seq[*tombstone] {
+	return func(yield func(*tombstone) bool) {
+		for t := range x.tombstones.over(k) {
+			if hides(x.history, &t.stamp, birth, bias) && !yield(t) {
+				return
+			}
 		}
 	}
-	return nil
 }
 
-// hidden reports whether each of a record's births is, and then notes the record for the purge.
-func (x *index) hidden(k key, record mark.Mark, births []stamp, bias Bias) bool {
-	purges := false
-	for i := range births {
-		t := x.hider(k, &births[i], bias)
-		if t == nil {
-			return false
-		}
-		purges = purges || t.purges
+// hidesBirth reports whether there is any.
+func (x *index) hidesBirth(k key, birth *stamp, bias Bias) bool {
+	for range x.hiders(k, birth, bias) {
+		return true
 	}
-	if purges {
+	return false
+}
+
+// hidesAll reports whether each of a write's births is hidden, and whether its text must then be purged.
+func (x *index) hidesAll(k key, births []stamp, bias Bias) (hidden, erased bool) {
+	for i := range births {
+		hidden = false
+		for t := range x.hiders(k, &births[i], bias) {
+			hidden, erased = true, erased || t.purges
+		}
+		if !hidden {
+			return false, false
+		}
+	}
+	return hidden, erased
+}
+
+// hidden is hidesAll for a record that is about to leave the index. It notes that for the purge.
+func (x *index) hidden(k key, record mark.Mark, births []stamp, bias Bias) bool {
+	hidden, erased := x.hidesAll(k, births, bias)
+	if erased {
 		x.erasedUpTo = mark.Max(x.erasedUpTo, x.history.Key(record))
 	}
-	return true
+	return hidden
 }
