@@ -160,14 +160,15 @@ func (m *model) recorded(s *state, in set, l uint8) (r reply) {
 			continue
 		}
 		// After new keys only a body shows a repeat's id, unless its cancel has a fingerprint.
-		idShown := !m.without(rememberIds) && (s.letters[l].sent != 0 || !m.without(cancelNamesID))
+		compared := s.letters[l].sent != 0 || !m.uncompared
+		idShown := !m.without(rememberIds) && compared && (s.letters[l].sent != 0 || !m.without(cancelNamesID))
 		if m.number(s, x.letter) != m.number(s, l) && (m.id(s, x.letter) != m.id(s, l) || !idShown) {
 			continue
 		}
 		this := reply{taken, x.letter}
 		if x.op == opRefuse {
 			this = reply{stopped, 0}
-			if e.terms[x.term].era != e.terms[e.term].era && !m.asks && !m.without(refusalInItsEra) {
+			if e.terms[x.term].era != e.terms[e.term].era && !m.asks && !m.without(refusalInItsEra) || !compared && !m.without(uncomparedIsUnknown) {
 				this.verdict = unknown
 			} else if m.everywhere(dst, e, b) || m.without(refusalEverywhere) {
 				this.verdict = refused

@@ -18,6 +18,7 @@ const (
 	termInNumber
 	rememberIds
 	cancelNamesID
+	uncomparedIsUnknown
 	onlyDestinationExpires
 	eraNeverChanges
 	recoveredIsFirstEra
@@ -177,6 +178,7 @@ type run struct {
 	bars       bool  // an alert may end with no letter after a catch-up
 
 	gists       bool // a mark says which of the batches that it stands in for have no verdict
+	uncompared  bool // an end is of a release whose cancels name no id after new keys
 	lateCancels bool // a cancel from before a blank receipt may come after a catch-up
 	memoryTerms bool // a friend that cannot write may agree to a term, and forget it
 
@@ -204,6 +206,7 @@ func system(name string, sender, destination side, disks, messages uint8, option
 	return r
 }
 
+func uncompared(r *run)  { r.uncompared = true }
 func keyed(r *run)       { r.keyed = true }
 func lookUp(r *run)      { r.lookUp = true }
 func acks(r *run)        { r.acks = true }

@@ -207,6 +207,7 @@ var runs = []run{
 	system("without/rising-numbers", side{1, 0, 1, 0}, sound, 1, 3, unnoticed, patient, without(risingNumbers), only(outOfOrder)),
 	system("without/term-in-number", side{1, 0, 1, 0}, sound, 1, 2, without(termInNumber), outward),
 	system("without/cancel-names-id", side{1, 0, 1, 1}, sound, 2, 1, asks, keyed, without(cancelNamesID), only(falseExpired)),
+	system("without/uncompared-is-unknown", side{1, 0, 1, 1}, sound, 2, 1, asks, keyed, uncompared, without(uncomparedIsUnknown), only(falseExpired)),
 	system("without/remember-ids", side{1, 0, 1, 0}, sound, 1, 1, keyed, without(rememberIds), only(twice)),
 	system("without/only-destination-expires", side{1, 0, 1, 0}, sound, 1, 1, keyed, lookUp, without(onlyDestinationExpires), outward),
 	system("without/era-never-changes", sound, side{2, 0, 1, 1}, 2, 1, without(eraNeverChanges), outward),

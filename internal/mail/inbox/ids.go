@@ -37,17 +37,19 @@ type idRow struct {
 
 // A gist is what a verdict says.
 type gist struct {
-	refused bool
-	own     bool                // the node is the sender
-	keys    identity.Generation // the sender's, if it has a likeness
-	era     mark.Term
-	bars    mark.Mark // up to this number, if it is a bar
+	refused    bool
+	own        bool                // the node is the sender
+	keys       identity.Generation // the sender's, if it has a likeness
+	comparable bool                // its likeness is of a fingerprint, unlike those of 0c78beb7
+	era        mark.Term
+	bars       mark.Mark // up to this number, if it is a bar
 }
 
 const (
 	refusedGist = 1 << iota
 	ownGist
 	likenessGist
+	comparableGist
 )
 
 func (d *digest) hash() uint32 { return binary.LittleEndian.Uint32(d[:]) }
@@ -87,15 +89,15 @@ func (in *Inbox) mayPredateBoot(now, age time.Duration) bool {
 }
 
 // add takes a verdict, also for a second time.
-func (t *ids) add(v *verdict, like likeness, own bool) {
+func (t *ids) add(v *verdict, c *record, own bool) {
 	g := gist{refused: v.refused, own: own, era: v.era}
 	if v.bar {
 		g.bars = v.number.Mark
 	}
-	if like.some() {
-		g.keys = v.number.Term.Generation()
+	if c.likeness.some() {
+		g.keys, g.comparable = v.number.Term.Generation(), !c.oldLikeness
 	}
-	t.put(v.Key, g, idRow{t.digest(v.from.name, idTag(v.number.Mark, v.tag)), like})
+	t.put(v.Key, g, idRow{t.digest(v.from.name, idTag(v.number.Mark, v.tag)), c.likeness})
 }
 
 func (t *ids) put(key mark.Mark, g gist, row idRow) {
@@ -111,7 +113,7 @@ func (t *ids) carry(d digest, key mark.Mark) []byte {
 		return nil
 	}
 	g, like, tail := t.Shared(i), t.Row(i).likeness, append(make([]byte, 0, 16), d[:]...)
-	head := append(make([]byte, 0, 32), wire.Bit(g.refused, refusedGist)|wire.Bit(g.own, ownGist)|wire.Bit(like.some(), likenessGist))
+	head := append(make([]byte, 0, 32), wire.Bit(g.refused, refusedGist)|wire.Bit(g.own, ownGist)|wire.Bit(like.some(), likenessGist)|wire.Bit(g.comparable, comparableGist))
 	if g.refused {
 		head = g.bars.Append(g.era.Append(head), none)
 	}
@@ -129,7 +131,7 @@ func parseID(data []byte) (g gist, row idRow, err error) {
 		g.era, g.bars = mark.ReadTerm(r), mark.Read(r, none)
 	}
 	if flags&likenessGist != 0 {
-		g.keys = identity.Generation(r.Byte())
+		g.keys, g.comparable = identity.Generation(r.Byte()), flags&comparableGist != 0
 	}
 	if copy(row.digest[:], r.Take(len(row.digest))); flags&likenessGist != 0 {
 		row.likeness = readLikeness(r)

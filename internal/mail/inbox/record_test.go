@@ -23,6 +23,7 @@ func FuzzRecord(f *testing.F) {
 	f.Add((&record{from: "a", number: number, refused: true, era: 5}).encode())
 	f.Add((&record{alias: number.Mark, from: "a", number: number, tag: letter.Tag{1}, entry: &entry{time.Hour, time.Second, wire.AtLeast, 3, true, mail.MaxTray, []byte("body"), 1}}).encode())
 	f.Add((&record{from: "a", number: number, tag: letter.Tag{1}, likeness: likeness{2}}).encode())
+	f.Add((&record{from: "a", number: number, tag: letter.Tag{1}, likeness: likeness{2}, oldLikeness: true}).encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if c, err := parseRecord(b); err == nil {
 			if again, err := parseRecord(c.encode()); err != nil || !reflect.DeepEqual(again, c) {

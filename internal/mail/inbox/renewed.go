@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -77,4 +78,34 @@ func (in *Inbox) firstTry(s *source, q question) *verdict {
 		return nil
 	}
 	return in.recollect(s, q.tag, in.ids.Key(i), in.ids.Shared(i))
+}
+
+// mayRepeat reports whether older keys of its sender can have sent the letter too.
+func (q question) mayRepeat() bool { return q.number.Term.Generation() > 0 && q.tag.Keyed() }
+
+// keepFingerprint is for the report on the refusal that such a cancel is about to get.
+func (s *source) keepFingerprint(q question) {
+	if !q.mayRepeat() || !q.cancel && !q.bar || len(s.fingerprints) >= maxStops {
+		return
+	}
+	if s.fingerprints == nil {
+		s.fingerprints = map[mark.Mark]letter.Fingerprint{}
+	}
+	s.fingerprints[q.number] = q.fingerprint
+}
+
+// weighFirstTries takes the refusal of a letter for which firstTry has found nothing. That proves nothing if the sender or this
+// node ran 0c78beb7 at the time of either try, and a letter that may have been read must not be called expired.
+func (in *Inbox) weighFirstTries(s *source, q question, refusal letter.Report) letter.Report {
+	keys := q.number.Term.Generation()
+	if !q.mayRepeat() || !q.cancel && !q.bar || refusal.Nobody || q.fingerprint == letter.NoRepeat {
+		return refusal
+	}
+	for i, t := 0, &in.ids; s.last != nil && i < t.Len(); i++ { // a row does not show its sender
+		if g := t.Shared(i); t.Row(i).likeness.some() && g.keys < keys && (!g.comparable || q.fingerprint.None()) {
+			return letter.Report{Number: q.number, Verdict: letter.Unknown}
+		}
+	}
+	refusal.NoFirstTry = true
+	return refusal
 }

@@ -9,6 +9,9 @@ import (
 // A cancel has no content, so it carries this. The zero value stands for none.
 type Fingerprint [16]byte
 
+// NoRepeat stands in for the fingerprint of a letter that has a tag, but that no destination would take for a repeat.
+var NoRepeat = Fingerprint{1}
+
 // FingerprintOf is none for a letter with no hash of a key. Nor has a question one: new keys have none of the answers
 // to the first try, and cannot count any that come, so theirs must be asked again.
 func FingerprintOf(body []byte, t Trailer) Fingerprint {

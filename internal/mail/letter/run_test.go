@@ -8,7 +8,7 @@ import (
 
 func TestTheLongestRunFitsAReportAndIsToldOnce(t *testing.T) {
 	number := mark.Mark{Term: 1<<62 - 1, Place: 1 << 40, Boot: 1}
-	longest, refusal := Run{MostUptime, true}, Report{Number: number, Verdict: Refused, Refusal: mark.Ticket{Mark: number}}
+	longest, refusal := Run{MostUptime, true}, Report{Number: number, Verdict: Refused, Refusal: mark.Ticket{Mark: number}, NoFirstTry: true}
 	run := longest
 	first := AppendReport(nil, run.TellOnce(refusal), mark.Mark{})
 	a, err := ParseAnswer(append(new(Answer).AppendHead(nil), first...))

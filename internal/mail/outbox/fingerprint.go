@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"cmp"
+
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 )
@@ -8,21 +10,28 @@ import (
 // A node that has got new keys gives a repeat another tag than the first try had. Its destination knows the repeat by its
 // content. A cancel has none, so a fingerprint stays in the letter's record once the body has gone.
 
-// fingerprintOf is nil for a node that still has its first keys.
+// fingerprintOf is nil for a node that still has its first keys, and for an offer with no key.
 func (o *Outbox) fingerprintOf(offer *mail.Offer) *letter.Fingerprint {
-	if o.log.Term().Generation() == 0 {
+	if o.log.Term().Generation() == 0 || offer.IdempotencyKey == "" {
 		return nil
 	}
-	if f := letter.FingerprintOf(offer.Body, letter.TrailerOf(&offer.Fields).WithKey(offer)); !f.None() {
-		return &f
-	}
-	return nil
+	return new(cmp.Or(letter.FingerprintOf(offer.Body, letter.TrailerOf(&offer.Fields).WithKey(offer)), letter.NoRepeat))
 }
 
-// shownFingerprint is none unless the destination is asked to refuse the letter.
-func (m *message) shownFingerprint() (f letter.Fingerprint) {
-	if m.fingerprint != nil && (m.bar || m.cancelled()) {
-		f = *m.fingerprint
+// shownFingerprint is none unless the destination is asked to refuse the letter. So it is for one that 0c78beb7 has accepted.
+func (m *message) shownFingerprint() letter.Fingerprint {
+	if m.number.Term.Generation() == 0 || !m.bar && !m.cancelled() {
+		return letter.Fingerprint{}
 	}
-	return f
+	if _, moved := m.tag.FirstNumber(m.number); moved {
+		return letter.NoRepeat
+	}
+	return *cmp.Or(m.fingerprint, new(letter.Fingerprint))
+}
+
+// mayHaveArrivedBefore reports whether a refusal leaves open that older keys delivered the letter, as that of 0c78beb7 does.
+func (m *message) mayHaveArrivedBefore(report letter.Report) bool {
+	refusal := report.Verdict == letter.Refused || report.Verdict == letter.Stopped
+	return refusal && !report.NoFirstTry && !report.Nobody && m.number.Term.Generation() > 0 && m.tag.Keyed() &&
+		(m.bar || m.cancelled()) && m.shownFingerprint() != letter.NoRepeat
 }

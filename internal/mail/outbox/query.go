@@ -70,6 +70,9 @@ func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Ans
 		query.Heard(now, false)
 		return
 	}
+	if query.message.mayHaveArrivedBefore(report) {
+		report.Verdict = letter.Unknown
+	}
 	switch report.Verdict {
 	case letter.OtherEra:
 		q.o.ask(now, query.message)

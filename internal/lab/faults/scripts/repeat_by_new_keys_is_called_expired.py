@@ -4,8 +4,8 @@
 home sends an order with a key, and the clinic reads it. home's keys are replaced. The clinic is off for some seconds.
 The new machine repeats the order with the same key, and cancels it (FAULT_CASE=deadline: its deadline passes). The clinic returns.
 
-Right: the repeat does not end as `expired`. FAULT_CONTROL=1 gives home an empty disk instead of new keys, and it ends as `delivered`.
-FAULT_CASE=old has the clinic run 0c78beb7 (FAULT_OLD6).
+Right: the repeat ends as `delivered`, or as `unknown` where an end ran 0c78beb7. FAULT_CONTROL=1 gives home an empty disk instead of new keys, and it ends as `delivered`.
+FAULT_CASE=old has the clinic run 0c78beb7 (FAULT_OLD6), `upgraded` has it run that only for the first try, and `old_sender` has the new machine run it.
 """
 import os
 import shutil
@@ -20,10 +20,11 @@ from guards_rig import CONTROL, need
 home, hub, clinic = Node("home"), Node("hub"), Node("clinic")
 befriend(home, hub)
 befriend(hub, clinic)
-if os.environ.get("FAULT_CASE") == "old":
+CASE = os.environ.get("FAULT_CASE")
+if CASE in ("old", "upgraded"):
     clinic.program = [os.environ["FAULT_OLD6"] + "/voltmesh"]
 start(home, hub, clinic)
-by_deadline = os.environ.get("FAULT_CASE") == "deadline"
+by_deadline = CASE == "deadline"
 
 
 def order(node: Node) -> str:
@@ -42,10 +43,14 @@ else:
     handrig.sh = lambda *args: plain(*args, *["--replace"] * ("enroll" in args))
     home = Node("home")
     home.add(hub)
+    if CASE == "old_sender":
+        home.program = [os.environ["FAULT_OLD6"] + "/voltmesh"]
 start(home)
 clinic.kill()
 repeat = order(home)
 time.sleep(7) if by_deadline else home.call(f"/v1/sent/{repeat}/cancel", b"")
+if CASE == "upgraded":
+    clinic.program = [handrig.VOLTMESH]
 start(clinic)
 until(40, lambda: home.state(repeat) not in ("pending", "failed unconfirmed"))
-verdict(home.state(repeat) != "failed expired", f"the clinic has read {clinic.inbox()}, and the repeat of its key is: {home.state(repeat)}")
+verdict(home.state(repeat) == ("delivered" if CONTROL or CASE in (None, "", "deadline") else "failed unknown"), f"the clinic has read {clinic.inbox()}, and the repeat of its key is: {home.state(repeat)}")
