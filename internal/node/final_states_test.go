@@ -143,18 +143,34 @@ func TestDeliveredIsShownAfterAPowerCutWithNoFriendInReach(t *testing.T) {
 }
 
 func TestExpiredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
-	knownissue.Expect(t, "Delivered or expired can be taken back")
+	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
 	w.Kill("clinic")
 	id := w.write(0, "m1")[0]
 	w.cancels(id)
 	w.leaveOnlyMarks("h1")
 	w.Start("clinic")
+	w.become(resumption, "expired", id)
+	w.Kill("clinic")
+	for range 2 {
+		w.lose("home", w.Wipe)
+		w.become(0, "expired", id)
+		w.Run(resumption)
+	}
+}
+
+func TestManyFinalStatesOutlastALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
+	knownissue.Expect(t, "Delivered or expired can be taken back")
+	w := twoTowns(t, 1, 1, 10_000)
+	w.Kill("clinic")
+	ids := w.write(0, labels("m", 1, 100)...)
+	w.leaveOnlyMarks("h1")
+	w.Start("clinic")
 	w.Run(resumption)
-	before := w.state(id)
+	before := w.state(ids[99])
 	w.Kill("clinic")
 	w.lose("home", w.Wipe)
-	w.become(0, before, id)
+	w.become(0, before, ids[99])
 }
 
 func TestACancelledAlertIsNotPendingWhileItsOutcomeHasNoCopy(t *testing.T) {

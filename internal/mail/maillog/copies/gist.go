@@ -2,6 +2,7 @@ package copies
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
@@ -12,24 +13,43 @@ import (
 // A gist says a little of the batches for which a mark stands in. All of it stays true for good. It is sealed at the end of
 // the list of friends, which keepers of every release store with the mark, and need no room for.
 type gist struct {
-	quiet     mark.Set // batches with no verdict
-	delivered mark.Set // letters that have a copy, while their outcomes have none
+	quiet   mark.Set          // batches with no verdict
+	settled map[byte]mark.Set // by verdict: letters that have a copy, while their outcomes have none
 }
+
+// delivered is the verdict of the first set, which is all that 0c78beb7 has.
+const delivered = 1
 
 // These keep a list within what a keeper stores, and a usual one within a datagram.
 const (
-	mostQuiet     = 8
-	mostDelivered = 64
+	mostQuiet   = 8
+	mostSettled = 64
 )
 
 // gistBegins ends a list for earlier releases, which have met the format's guard by then.
 const gistBegins = "\x00\x00the gist"
 
+func (g *gist) add(verdict byte, letters ...mark.Run) {
+	for _, run := range letters {
+		if g.settled == nil {
+			g.settled = map[byte]mark.Set{}
+		}
+		set := g.settled[verdict]
+		set.Add(run)
+		g.settled[verdict] = set
+	}
+}
+
 // withGist leaves a list as it is if there is nothing to say.
 func (s *Secrets) withGist(list string, g gist) string {
 	const longest = 7 << 10
-	more := g.delivered.Append(g.quiet.Append([]byte(gistBegins)))
-	if len(g.quiet)+len(g.delivered) == 0 || len(list)+len(more) > longest {
+	more := g.settled[delivered].Append(g.quiet.Append([]byte(gistBegins)))
+	for _, verdict := range slices.Sorted(maps.Keys(g.settled)) {
+		if verdict != delivered {
+			more = g.settled[verdict].Append(append(more, verdict))
+		}
+	}
+	if len(g.quiet)+len(g.settled) == 0 || len(list)+len(more) > longest {
 		return list
 	}
 	if r := s.open('f', []byte(list)); r.Err() == nil {
@@ -42,26 +62,38 @@ func (s *Secrets) withGist(list string, g gist) string {
 func (s *Secrets) cutGist(sealed string) (list string, g gist) {
 	plain, more, found := bytes.Cut(s.open('f', []byte(sealed)).Rest(), []byte(gistBegins))
 	r := wire.NewReader(more)
-	if g = (gist{mark.ReadSet(r), mark.ReadSet(r)}); !found || r.Close() != nil {
+	g.quiet = mark.ReadSet(r)
+	for g.add(delivered, mark.ReadSet(r)...); r.Len() > 0; {
+		g.add(r.Byte(), mark.ReadSet(r)...)
+	}
+	if !found || r.Close() != nil {
 		return sealed, gist{}
 	}
 	return string(s.seal('f', plain)), g
 }
 
-// deliveries are the letters for a gist, the oldest first. They outlast a catch-up.
-type deliveries []mark.Mark
+// Settled is a letter's number, and the outbox's verdict on it.
+type Settled struct {
+	Number  mark.Mark
+	Verdict byte
+}
 
-func (d *deliveries) add(number mark.Mark) {
-	if len(*d) < mostDelivered && !slices.Contains(*d, number) {
-		*d = append(*d, number)
+// deliveries are the letters for a gist, the oldest first. They outlast a catch-up.
+type deliveries []Settled
+
+func (d *deliveries) add(letter Settled) {
+	if len(*d) < mostSettled && !slices.Contains(*d, letter) {
+		*d = append(*d, letter)
 	}
 }
 
 // hearGist takes that of a friend's answer. The next mark replaces it, and so must repeat what an earlier boot has said.
 func (g *Guard) hearGist(held gist) {
-	for _, run := range held.delivered {
-		for m := run.Mark; run.Has(m); m.Place++ {
-			g.friends.delivered.add(m)
+	for _, verdict := range slices.Sorted(maps.Keys(held.settled)) {
+		for _, run := range held.settled[verdict] {
+			for m := run.Mark; run.Has(m); m.Place++ {
+				g.friends.delivered.add(Settled{m, verdict})
+			}
 		}
 	}
 	for i := 0; g.catchUp != nil && i < len(held.quiet); i++ {
@@ -88,26 +120,26 @@ func (fs *Friends) gist(safe mark.Mark) (g gist) {
 			}
 		}
 		if c.outcomeLasts != nil {
-			fs.delivered = slices.DeleteFunc(fs.delivered, c.outcomeLasts)
+			fs.delivered = slices.DeleteFunc(fs.delivered, func(s Settled) bool { return c.outcomeLasts(s.Number) })
 		}
 	}
-	for _, number := range fs.delivered {
-		g.delivered.Add(mark.Run{Mark: number, Last: number.Place})
+	for _, s := range fs.delivered {
+		g.add(s.Verdict, mark.Run{Mark: s.Number, Last: s.Number.Place})
 	}
 	return g
 }
 
-// Deliveries returns letters that are known to have been delivered, though the log may have lost that.
-func (c *Copier) Deliveries() []mark.Mark { return slices.Clone(c.friends.delivered) }
+// Settled returns letters that are known to have an outcome, though the log may have lost that.
+func (c *Copier) Settled() []Settled { return slices.Clone(c.friends.delivered) }
 
 // WatchOutcomes takes what reports whether a letter's outcome needs no gist any more.
 func (c *Copier) WatchOutcomes(lasts func(number mark.Mark) bool) { c.outcomeLasts = lasts }
 
-// NoteDelivered is for a letter that a friend may hold, before its outcome is Safe.
-func (c *Copier) NoteDelivered(number mark.Mark) {
+// NoteSettled is for a letter that a friend may hold, before its outcome is Safe.
+func (c *Copier) NoteSettled(number mark.Mark, verdict byte) {
 	d := &c.friends.delivered
-	for len(*d) > 0 && c.outcomeLasts != nil && c.outcomeLasts((*d)[0]) {
+	for len(*d) > 0 && c.outcomeLasts != nil && c.outcomeLasts((*d)[0].Number) {
 		*d = (*d)[1:]
 	}
-	d.add(number)
+	d.add(Settled{number, verdict})
 }

@@ -24,6 +24,7 @@ func FuzzSignedMark(f *testing.F) {
 func FuzzGist(f *testing.F) {
 	s, runs := NewSecrets(identity.NewKeys(identity.Seed{1})), mark.Set{{Mark: mark.Mark{Term: 1, Place: 2, Boot: 3}, Last: 4}}
 	f.Add(runs.Append(runs.Append([]byte("\x01a" + gistBegins))))
+	f.Add(runs.Append(append(runs.Append(runs.Append([]byte("\x01a"+gistBegins))), 2)))
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		list, g := s.cutGist(string(s.seal('f', plain)))
 		if again, same := s.cutGist(s.withGist(list, g)); again != list || len(plain) < 4<<10 && !reflect.DeepEqual(same, g) {
