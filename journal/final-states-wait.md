@@ -28,4 +28,14 @@ Neither says anything false. Both are known issues, and the judge still calls th
 
 **Cost.** Behind friends that all cannot write, mail arrives but none is called `delivered`. It is `unconfirmed` from its deadline on, and fills the outbox until then.
 
-**Left.** A full friend stores only the outcome's mark. That names up to 64 delivered letters and no expired one: `TestExpiredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks`.
+**Behind full friends.** A friend that is only past its share takes outcomes into its spare room. One whose disk is full stores only the outcome's mark, which names up to 64 letters with their verdicts. At first it named only delivered ones.
+
+**Left.** The 65th state is taken back by a lost disk: `TestManyFinalStatesOutlastALostDiskBehindAFriendWithRoomOnlyForMarks`. That is a bug and no limit, since a wait would be right. These were reasoned, and not built:
+
+| Option | Why not |
+|---|---|
+| Name more letters | A keeper stores 7 KiB with a mark, or about 1,500 numbers. That only moves the line, and marks would take several datagrams. |
+| Name ranges | A range can cover a failed letter that got its copy later, and would then call it delivered. |
+| Leave further verdicts at the destination | The first burst is written before the friend's lack of room is known. A friend that is full of these letters is never freed. |
+| Show further outcomes only once they have a copy | Each row needs a stored bit, and one such outcome holds up the whole list for as long as the friend is full. |
+| After the loss, answer 503 for every letter in the span of the unnamed ones | The likeliest. It needs a record of that doubt, and a list of outcomes that leaves their deadlines out. Letters that are truly pending would miss the promise on deadlines. |

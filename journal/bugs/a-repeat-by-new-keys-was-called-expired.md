@@ -7,3 +7,13 @@
 **Not chosen** (reasoned). Writing the repeat down as taken: a cancel need not be in turn, so that would pass earlier letters. The destination answers from the first try's verdict, and writes nothing. Sending the body with the cancel would keep erased texts on disk.
 
 **Left.** 0c78beb7 skips the field, sends none, and stored its hashes with a secret in front, so no fingerprint can match those. A body still does. The sender could say `unknown` for every keyed letter that such a node refuses, but it cannot tell which release took a first try. `repeat_by_new_keys_is_called_expired` shows this with `FAULT_CASE=old`.
+
+## Beside 0c78beb7
+
+That release neither sends nor compares a fingerprint, and its hashes of first tries cannot be compared with one. All three cases gave `expired` on real processes.
+
+**Fix.** A destination now says with a refusal that it has ruled out a first try. Without that word, the sender's outcome is `unknown`. A destination that cannot rule one out says `unknown` itself, which a sender on 0c78beb7 understands.
+
+**Cost.** A row of ids does not show its sender. So a destination that still has any from 0c78beb7 says `unknown` for each cancelled or lapsed letter with a key, from any correspondent that has had new keys. That is true, but less useful than `expired`.
+
+**Tests.** The cases `old`, `upgraded` and `old_sender` of the script, and `without/uncompared-is-unknown` in the model.
