@@ -6,8 +6,6 @@
 
 **Not chosen** (reasoned). Writing the repeat down as taken: a cancel need not be in turn, so that would pass earlier letters. The destination answers from the first try's verdict, and writes nothing. Sending the body with the cancel would keep erased texts on disk.
 
-**Left.** 0c78beb7 skips the field, sends none, and stored its hashes with a secret in front, so no fingerprint can match those. A body still does. The sender could say `unknown` for every keyed letter that such a node refuses, but it cannot tell which release took a first try. `repeat_by_new_keys_is_called_expired` shows this with `FAULT_CASE=old`.
-
 ## Beside 0c78beb7
 
 That release neither sends nor compares a fingerprint, and its hashes of first tries cannot be compared with one. All three cases gave `expired` on real processes.
