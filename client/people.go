@@ -8,13 +8,14 @@ import (
 
 // A Person has mail of her own at a node. Her address is NAME@NODE.
 type Person struct {
-	Name        string  `json:"name"`
-	ID          string  `json:"id"`         // differs from that of any other who has had the name
-	Unread      int     `json:"unread"`     // in her inbox, and not acknowledged
-	InboxUsed   float64 `json:"inbox_used"` // the part of her share that those take
-	Pending     int     `json:"pending"`
-	Unconfirmed int     `json:"unconfirmed"`
-	OldestS     float64 `json:"oldest_s"` // of the pending
+	Name        string   `json:"name"`
+	ID          string   `json:"id"`         // differs from that of any other who has had the name
+	Unread      int      `json:"unread"`     // in her inbox, and not acknowledged
+	InboxUsed   float64  `json:"inbox_used"` // the part of her share that those take
+	Pending     int      `json:"pending"`
+	Unconfirmed int      `json:"unconfirmed"`
+	OldestS     float64  `json:"oldest_s"` // of the pending
+	OldestIs    Accuracy `json:"oldest_is,omitempty"`
 }
 
 // Me says whose mail a client gets. Its Person is empty for the node's own.

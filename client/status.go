@@ -62,7 +62,8 @@ type MailStatus struct {
 	Covered      bool     `json:"covered"`      // every batch has its copies at friends
 	Pending      int      `json:"pending"`      // accepted, and neither delivered nor failed
 	Unconfirmed  int      `json:"unconfirmed"`
-	OldestS      float64  `json:"oldest_s"`   // the age of the oldest pending message
+	OldestS      float64  `json:"oldest_s"` // the age of the oldest pending message
+	OldestIs     Accuracy `json:"oldest_is,omitempty"`
 	Failed       uint64   `json:"failed"`     // messages that ran out of time or were cancelled; some may yet prove delivered
 	FailedTo     string   `json:"failed_to"`  // the destination of the latest of those
 	Unread       int      `json:"unread"`     // in the inbox and not acknowledged

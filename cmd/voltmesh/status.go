@@ -47,7 +47,7 @@ func sayStatus(s client.Status) error {
 			"keepers\t"+cmp.Or(strings.Join(s.Mail.Keepers, ", "), "none"))
 	}
 	if s.Mail.Pending > 0 {
-		rows = append(rows, fmt.Sprintf("waiting\tthe oldest for %s: see \"voltmesh outbox\"", age(s.Mail.OldestS)))
+		rows = append(rows, fmt.Sprintf("waiting\tthe oldest for %s: see \"voltmesh outbox\"", ratedAge(s.Mail.OldestS, s.Mail.OldestIs)))
 	}
 	if s.Mail.Failed > 0 {
 		rows = append(rows, fmt.Sprintf("failed\t%d ran out of time or were cancelled since the start, the latest to %s", s.Mail.Failed, s.Mail.FailedTo))

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A Tray is whose mail something is: the node's own, or one person's. A letter is put in its tray when it is taken or
@@ -56,4 +58,5 @@ type TrayStatus struct {
 	Unread, Pending, Unconfirmed int
 	InboxUsed                    float64 // of her share
 	Oldest                       time.Duration
+	OldestIs                     wire.Accuracy
 }

@@ -90,6 +90,7 @@ func TestAnAgeAcrossARestartSaysWhatItRestsOn(t *testing.T) {
 						t.Fatal(what, list, err)
 					}
 					w.isRated(what+", in the outbox", list[0].Age, list[0].AgeIs, c.want, accepted)
+					w.isRated(what+", in the status", n.Status().Mail.Oldest, n.Status().Mail.OldestIs, c.want, accepted)
 				})
 				w.Resume(away)
 			}

@@ -61,6 +61,7 @@ export interface Status {
     pending: number;
     unconfirmed: number;
     oldest_s: number;
+    oldest_is?: Accuracy;
     unread: number;
     received: number;
   };

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -99,8 +100,8 @@ func (w *writer) add(m *message) {
 // DescribeTray fills in the outbox's part of a person's status.
 func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayStatus) {
 	w := o.writer(author)
-	for _, m := range w.letters {
-		s.Pending, s.Oldest = s.Pending+1, max(s.Oldest, o.log.Clock(now)-m.accepted)
+	if s.Pending += len(w.letters); len(w.letters) > 0 {
+		s.Oldest, s.OldestIs = o.ageOf(now, slices.MinFunc(w.letters, func(a, b *message) int { return cmp.Compare(a.accepted, b.accepted) }))
 	}
 	w.sweep()
 	s.Unconfirmed += len(w.failed)

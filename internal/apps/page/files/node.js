@@ -5,7 +5,7 @@ import { call } from "./api.js";
 import { book, isFailure } from "./book.js";
 import { attempt, button, count, explain, make, onSubmit, part, update, warn } from "./dom.js";
 import { drafts, forget, lastCursor } from "./drafts.js";
-import { span } from "./words.js";
+import { ageOf, span } from "./words.js";
 
 /** The node may have to go through its whole inbox. */
 const freeSeconds = 60;
@@ -60,7 +60,7 @@ export function showNode(status) {
   update(part("silent"), ...awaited.map(awaitedRow));
   const keepers = mail.keepers.join(", ");
   const ofMail = {
-    "Waiting to go": count(mail.pending, "message") + (mail.pending > 0 ? `, the oldest for ${span(mail.oldest_s)}` : ""),
+    "Waiting to go": count(mail.pending, "message") + (mail.pending > 0 ? `, the oldest for ${ageOf(mail.oldest_s, mail.oldest_is)}` : ""),
     "In the inbox": count(mail.unread, "message"),
     Keepers: keepers ? `${keepers} (they hold a sealed copy of the newest mail)` : "None: the newest mail is only on this disk",
   };
