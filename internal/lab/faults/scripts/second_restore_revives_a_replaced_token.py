@@ -33,8 +33,8 @@ def back_up_replace_and_restore(new: str) -> tuple[str, int]:
     clinic.start()
     time.sleep(10)
     settle(clinic)
-    codes: list[int] = []  # a node that finds its token revoked starts again with a new one, and answers 503 meanwhile
-    until(10, lambda: codes.append(ask(clinic, "GET", "/v1/inbox", token=old)[0]) or codes[-1] != 503)
+    codes: list[int] = []  # a node that finds its token revoked starts again with a new one, and meanwhile answers 503 or not at all
+    until(10, lambda: codes.append(ask(clinic, "GET", "/v1/inbox", token=old)[0]) or codes[-1] not in (0, 503))
     return old, codes[-1]
 
 
