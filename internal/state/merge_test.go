@@ -343,7 +343,7 @@ func TestNothingDeletedReturnsAndNothingLaterIsLost(t *testing.T) {
 }
 
 // A node with a wrong clock begins a term below one that it has not heard of, or above one that is yet to come.
-func TestBetweenTermsWithNoOrderRevocationsWinAndMailIsKept(t *testing.T) {
+func TestLimitARemovalThatKnewTooLittleEndsGrantsAndKeepsMail(t *testing.T) {
 	for _, terms := range [][2]mark.Term{{5, 9}, {9, 5}} {
 		for _, deletionFirst := range []bool{false, true} {
 			l := &life{boots: map[mark.Mark]boot{}}
