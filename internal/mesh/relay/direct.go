@@ -32,7 +32,7 @@ func (r *Relay) GoesDirect(id wire.ID) bool {
 
 // mayGoDirect is false for a body that the friend fills in from its disk, since only the tag would show a wrong filling.
 func (p *Packet) mayGoDirect(l *link.Link) bool {
-	return p.SealedFor != nil && l.ID == p.To.ID && *p.SealedFor == l.Friend.Keys.Exchange && thin(l) && !p.abridged()
+	return p.SealedFor != nil && l.ID == p.To.ID && *p.SealedFor == l.Friend.Keys.Exchange && !p.abridged()
 }
 
 func (w *speller) direct(b []byte) []byte {

@@ -43,11 +43,11 @@ func (p *Packet) plainSize() int {
 
 // size is the most that the packet needs in a parcel.
 func (t *phrases) size(p *Packet) int {
-	size := p.plainSize()
-	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
+	size, unsealed := p.plainSize(), p.thin && p.Unsealed // a radio's short frame must not go half empty
+	if unsealed || t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
 		size -= plainAddress - 2
 	}
-	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.To)) {
+	if unsealed || p.direct || t.ours[addresses].known(maphash.Comparable(phraseSeed, p.To)) {
 		size -= plainAddress - 2
 	}
 	if t.ours[heads].known(maphash.Bytes(phraseSeed, p.Payload[:p.Head])) {
