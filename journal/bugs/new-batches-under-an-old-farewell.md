@@ -11,3 +11,6 @@
 Twenty-seven more were shrunk. Aimed at friends, they are 1650, 1802, 4181, nine of 2,000 from 646000000, six of 2,000 from 666000000, and five from 850000000. Aimed at the applications, they are 649001092, 649001781, 669000675 and 669000928.
 Each restores a backup, and a card was removed between the node and the friend that has its latest copies. That is [the wait for former friends](a-card-removed-during-a-restore.md), and each node's status says so.
 Played on with those friends given up, none has a loss, a wrong answer or mail that never settles.
+
+Seven of eight in 2,000 from 686000000 are the same. In the eighth, 686000599, no backup is restored. The node removes a friend, loses its disk together with its only other friend, and has the card added again while it is off.
+No list that knew of the removal is left, so its settings look like old ones. The copy that it finds is indeed old, and giving that friend up ends the wait. Keeping retirements in the node's folder might spare it, and was not tried.
