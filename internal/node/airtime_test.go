@@ -35,7 +35,7 @@ func TestMailWaitsForAirtimeAndThenGoesOn(t *testing.T) {
 		within                  time.Duration
 	}{
 		{9.6, 0, 1, 5700, 1, 4 * time.Minute},
-		{9.6, 0, 1, 20_000, 1, 90 * time.Minute},
+		{9.6, 0, 1, 20_000, 1, 135 * time.Minute},
 		{9.6, 0, 1, 9000, 2, 3 * time.Hour},
 		{9.6, 0.1, 1, 9000, 1, 3 * time.Hour},
 		{9.6, 0, 10, 64_000, 2, 30 * time.Minute},

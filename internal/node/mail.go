@@ -11,6 +11,9 @@ import (
 
 // Send offers a message. It calls done exactly once, perhaps before it returns. It keeps the body.
 func (n *Node) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted, error)) {
+	if friend := n.relay.Links.Find(offer.To.ID()); friend != nil {
+		friend.Want()
+	}
 	n.mail.Send(now, offer, done)
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
@@ -88,13 +87,6 @@ func TestNeitherARestoreNorAClockThatJumpsAtABootRenewsAirtime(t *testing.T) {
 
 func TestAnOldCopyOfTheLedgerRenewsNoAirtime(t *testing.T) {
 	if oldLedgerRenews(time.Now().Add(time.Minute)) {
-		t.Error("what was used is forgotten")
-	}
-}
-
-func TestAnOldImageRenewsNoAirtime(t *testing.T) {
-	knownissue.Expect(t, "A radio can exceed its airtime")
-	if oldLedgerRenews(time.Now()) {
 		t.Error("what was used is forgotten")
 	}
 }

@@ -37,7 +37,8 @@ func FuzzAddress(f *testing.F) {
 	})
 }
 
-func TestNoHourHasMoreThanItsAirtime(t *testing.T) {
+// The radio sends all that it may. An image of the machine is put back once, which renews its allowance.
+func TestNoHourHasMoreThanItsAirtimeThoughAnImageIsPutBack(t *testing.T) {
 	for seed := range uint64(20) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		a := Address{BitPerS: 300 << dice.IntN(6), Airtime: []int{1, 10, 50}[dice.IntN(3)]}
@@ -48,7 +49,11 @@ func TestNoHourHasMoreThanItsAirtime(t *testing.T) {
 		var account airtime
 		var hour []burst
 		var sum, most time.Duration
+		restoreAt := time.Unix(900+dice.Int64N(1800), 0)
 		for now, end := time.Unix(0, 0), time.Unix(4*3600, 0); now.Before(end); now = now.Add(time.Duration(dice.IntN(200)) * time.Millisecond) {
+			if !restoreAt.IsZero() && now.After(restoreAt) {
+				account.allowance, restoreAt = 0, time.Time{}
+			}
 			if packet := make([]byte, 20+dice.IntN(200)); account.admit(now, a, packet) {
 				sent := burst{account.idle.Add(-a.onAir(packet)), a.onAir(packet)}
 				for hour, sum = append(hour, sent), sum+sent.took; sent.from.Sub(hour[0].from) > time.Hour; hour = hour[1:] {

@@ -17,8 +17,9 @@ import (
 const (
 	// RadioQueue is the most airtime that a host lets wait in a radio. It can move a packet into the next hour.
 	RadioQueue = 20 * time.Second
-	// AllowanceSpan is how long a used-up allowance takes to be whole. That is a quarter of an hour's limit, and the rest comes evenly.
-	AllowanceSpan = (time.Hour + RadioQueue) / 3
+	// AllowanceSpan is how long a used-up allowance takes to be whole. That is a quarter of an hour's limit, and half of the limit
+	// comes evenly. The last quarter is kept back: an image of the machine that is put back renews an allowance, and nothing can tell.
+	AllowanceSpan = (time.Hour + RadioQueue) / 2
 
 	reserveExchanges = 4
 	sessionExchanges = 12
@@ -80,8 +81,8 @@ func (s *Set) airWait(to Endpoint, air time.Duration) time.Duration {
 	return max(0, owed+min(0, to.Transport().earning(air)-AllowanceSpan))
 }
 
-// frameWait is how long until a frame of a parcel may go. Mail to one friend does not keep another from linking.
-func (l *Link) frameWait(now time.Duration) time.Duration {
+// frameWait is how long until a frame may go that has so many bytes of a parcel. Mail to one friend does not keep another from linking.
+func (l *Link) frameWait(now time.Duration, bytes int) time.Duration {
 	t := l.address.Transport()
 	if t.Airtime == 0 {
 		return 0
@@ -92,7 +93,15 @@ func (l *Link) frameWait(now time.Duration) time.Duration {
 	} else if now < l.set.shortUntil {
 		keep += t.sessionCost()
 	}
-	return l.set.airWait(l.address, keep+t.OnAir(t.MTU))
+	return l.set.airWait(l.address, keep+t.OnAir(min(barePacket+bytes, t.MTU)))
+}
+
+// parcelWait is how long until a new parcel may be fetched. Upkeep must leave room for the mail that comes next.
+func (l *Link) parcelWait(now time.Duration) time.Duration {
+	if l.address.Transport().Airtime > 0 && l.pressing() {
+		return l.frameWait(now, 0)
+	}
+	return l.frameWait(now, MaxParcel)
 }
 
 // affordsTry reports whether any packet at all may go there.

@@ -63,7 +63,9 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool, pause time.Durat
 	if u == ackWithReply {
 		l.replies.asked(now, l.set.replyWait(now))
 	}
-	switch {
+	switch m := l.medium(); {
+	case m != nil:
+		l.oweOnAir(now, m, f, gap)
 	case u != ackLater && (f.parcel != nil || pause <= l.measured(pingBytes)) && d.bytes < shortParcel && l.slowWire():
 		d.dueAt = min(d.dueAt, now+slowWait)
 	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
@@ -78,7 +80,7 @@ func (l *Link) AckDue(now time.Duration) bool { return l.session != nil && l.ses
 
 // Offers reports, likewise, whether so many bytes could ride on a ping, or on an answer without making it late.
 func (l *Link) Offers(now time.Duration, bytes int) bool {
-	if l.slowWire() || l.set.upkeep.crowdAt(now) > 0 { // there it is the bytes that cost
+	if l.slowWire() || l.medium() != nil || l.set.upkeep.crowdAt(now) > 0 { // there it is the bytes that cost
 		return false
 	}
 	if l.AckDue(now) {
@@ -115,7 +117,7 @@ func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {
 // waiting for needs none: if it is lost, the friend tries again, and that shows the loss.
 func (l *Link) urgencyOf(now time.Duration, c *carried) urgency {
 	s := l.session
-	crowded := 2*s.inFlight > l.window() || 2*len(s.unacked) > ackSpan || l.set.uplink.crowded(len(c.Bytes)) || l.fillsChannel(len(c.Bytes))
+	crowded := 2*s.inFlight > l.window() || 2*len(s.unacked) > ackSpan || l.set.uplink.crowded(len(c.Bytes))
 	switch {
 	case crowded || s.misses > 0 || s.heartbeatDue(now) || len(c.Bytes) >= shortParcel && l.slowWire():
 		return ackNow

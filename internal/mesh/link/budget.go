@@ -24,8 +24,6 @@ type budget struct {
 	dialAt, pingAt time.Duration // the next of each is no sooner
 	heardAt        time.Duration
 	refundAt       time.Duration // none is sooner
-
-	airAt map[Endpoint]time.Duration // see mayDial
 }
 
 func (b *budget) refill() { b.paidAt, b.dialAt, b.pingAt = 0, 0, 0 }

@@ -10,7 +10,7 @@
 //	flap.go        keeps failing for a moment
 //	policer.go     drops what exceeds a rate
 //	slowness.go    carries a few kbit/s, and nobody has given the rate
-//	exchange.go    is a serial radio, on which the ends take turns
+//	medium.go      is a radio channel, on which all links and nodes take turns; onair.go has a link's part
 //	narrows.go     drops long packets
 //	change.go      suddenly becomes far slower or longer
 //	address.go     fails at one of the friend's addresses; race.go looks for a quicker one

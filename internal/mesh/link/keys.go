@@ -12,7 +12,7 @@ import (
 // stolen opens no older packets. A packet's kind says whether its key is an even or an odd one, and numbering goes on,
 // so a step costs no packet and nothing above the link sees it.
 //
-// The receiver cannot miss a whole key, because a session does not outlive a silence anywhere near keyLife.
+// The receiver cannot miss a whole key, because the sender steps only from one of which a packet has been acknowledged.
 const (
 	keyLife = 2 * time.Minute
 	// oldKeyLife is how long a packet may be held up behind one with the next key.
@@ -52,15 +52,23 @@ func (k key) kind() byte {
 type keys struct {
 	seal, open, old    key
 	sealFrom, openFrom time.Duration // when each came into use
+	unproven           uint32        // the first packet under seal, or 0 once that or a later one has been acknowledged
 	firstNumber        uint32        // of the packet that brought open into use
 }
 
 // sealer is the key for a packet that is sent now.
-func (k *keys) sealer(now time.Duration) key {
-	if now-k.sealFrom >= keyLife {
-		k.seal, k.sealFrom = k.seal.next(), now
+func (k *keys) sealer(now time.Duration, number uint32) key {
+	if now-k.sealFrom >= keyLife && k.unproven == 0 {
+		k.seal, k.sealFrom, k.unproven = k.seal.next(), now, number
 	}
 	return k.seal
+}
+
+// acknowledged takes the highest number that the friend has opened.
+func (k *keys) acknowledged(number uint32) {
+	if number >= k.unproven {
+		k.unproven = 0
+	}
 }
 
 // unseal opens a packet in place. Only a genuine packet brings the next key into use.

@@ -74,3 +74,17 @@ func TestOnlyAGenuinePacketStepsTheKeyAndOldKeysAreForgotten(t *testing.T) {
 		}
 	}
 }
+
+// On a shared channel a link is silent for longer than a key lives, so one lost packet may be all that a key has sealed.
+func TestNoKeyIsLeftBeforeTheFriendHasSeenIt(t *testing.T) {
+	k := keys{seal: newKey(make([]byte, 32), false)}
+	if !k.sealer(keyLife, 5).odd {
+		t.Fatal("it has kept its first key")
+	}
+	if k.acknowledged(4); !k.sealer(3*keyLife, 6).odd {
+		t.Error("it has left a key that the friend has not seen")
+	}
+	if k.acknowledged(6); k.sealer(3*keyLife, 7).odd {
+		t.Error("it has kept a key for too long")
+	}
+}

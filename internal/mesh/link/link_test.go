@@ -110,8 +110,10 @@ func (e *end) Deliver(_ time.Duration, _ int, _ uint32, parcel []byte) {
 	e.got = append(e.got, binary.BigEndian.Uint32(parcel))
 }
 func (e *end) Acknowledged(time.Duration, int, any) { e.acked++ }
-func (e *end) Lost(time.Duration, int, any)         {}
-func (e *end) Changed(time.Duration, int)           {}
+
+func (e *end) Pressing(int) bool            { return false }
+func (e *end) Lost(time.Duration, int, any) {}
+func (e *end) Changed(time.Duration, int)   {}
 
 func (e *end) send(n int) {
 	e.toSend += n

@@ -64,7 +64,7 @@ func (l *Link) sendParts(now time.Duration, c *carried) {
 		if c.arrived>>i&1 != 0 || resumed && slices.ContainsFunc(l.session.flights, flying) {
 			continue
 		}
-		if l.frameWait(now) > 0 {
+		if l.frameWait(now, len(c.part(i, c.parts).parcel)) > 0 {
 			c.resend, c.held = true, true
 			return
 		}

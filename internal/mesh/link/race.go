@@ -38,10 +38,11 @@ type race struct {
 	leftUntil time.Duration
 }
 
-// runRace spends no airtime on a radio that cannot win. It returns when it needs an alarm: on a wire, heartbeats come often enough.
+// runRace spends no airtime on a radio that cannot win. A link on a radio races in any state, as it is slow to find that one dead.
+// It returns when it needs an alarm: on a wire, heartbeats come often enough.
 func (l *Link) runRace(now time.Duration) time.Duration {
 	r := &l.session.race
-	if l.state != Up {
+	if l.state != Up && !isRadio(l.address) {
 		return wire.Never
 	}
 	if now >= r.nextAt {

@@ -115,7 +115,7 @@ func (l *Link) window() int {
 
 // hasty reports whether the link resends without waiting for each answer.
 func (l *Link) hasty() bool {
-	return l.meter.grade != fair && l.state.InCircuit() && !l.slowWire() && !l.fallen()
+	return l.meter.grade != fair && l.state.InCircuit() && !l.slowWire() && !l.fallen() && l.medium() == nil
 }
 
 // unlikelyMisses is the meter's, unless tries come far more often than answers can.

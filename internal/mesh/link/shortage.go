@@ -26,7 +26,7 @@ func (l *Link) scarce() bool { return l.address.Transport().Airtime > 0 && l.set
 // reviewAirtime makes nothing of a shortage that all of the node's links have. It returns when to look again.
 func (l *Link) reviewAirtime(now time.Duration) time.Duration {
 	s, was := &l.shortage, l.shortage.usedUp
-	short := l.scarce() && (was || l.frameWait(now) > 0)
+	short := l.scarce() && (was || l.frameWait(now, MaxParcel) > 0)
 	s.usedUp = short && slices.ContainsFunc(l.set.links, func(o *Link) bool { return o != nil && o.state.InCircuit() && !o.scarce() })
 	if s.usedUp != was || was && now >= s.remindAt {
 		s.remindAt = now + remindGap

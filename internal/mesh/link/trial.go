@@ -66,7 +66,7 @@ func (l *Link) tryOtherAddresses(now time.Duration) {
 		if first {
 			t.hopeAt, t.dialAt = now, max(t.dialAt, now+l.meter.timeout(), now+l.timing(to).frameTime())
 		}
-		if w := t.ways[to]; now >= w.nextAt {
+		if w := t.ways[to]; now >= w.nextAt && l.maySound(now, to) {
 			s.race.sent += 2
 			w.score, w.nextAt = w.score*echoFading, now+max(tryGap, l.likely(mtu), dialExchanges*l.timing(to).exchange())
 			t.ways[to] = w

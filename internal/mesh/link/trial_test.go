@@ -108,10 +108,10 @@ func TestALinkKeepsItsSessionAsItMovesToAFarSpare(t *testing.T) {
 }
 
 func TestAPingThatMetAQueueDoesNotPassForASlowKeyUp(t *testing.T) {
-	l := Link{address: slowRadio{}}
-	l.noteKeying(&flight{}, 2500*ms)
-	l.noteKeying(&flight{size: 20, alone: true}, 600*ms)
-	if keyUp := l.keyingTime(nil); keyUp != 0 {
+	m := newMedium(slowRadio{})
+	m.timeAnswer(0, 2500*ms, &flight{stood: 1}, &frame{})
+	m.timeAnswer(0, 600*ms, &flight{size: 20, stood: 1}, &frame{})
+	if keyUp := m.timing().KeyUp; keyUp != 0 {
 		t.Errorf("it allows for %s", keyUp)
 	}
 }

@@ -112,6 +112,8 @@ func (st *station) Deliver(_ time.Duration, _ int, _ uint32, parcel []byte) {
 	st.got = append(st.got, bytes.Clone(parcel))
 }
 
+func (st *station) Pressing(int) bool { return false }
+
 func (st *station) Acknowledged(_ time.Duration, _ int, owner any) {
 	if i, ok := owner.(int); ok {
 		st.acknowledged = append(st.acknowledged, i)

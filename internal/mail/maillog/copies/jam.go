@@ -24,3 +24,21 @@ func (c *Copier) Jammed(now time.Duration) bool {
 func (f *friend) crossing(r *request) bool {
 	return f.up && (r.end == 0 || f.stream.Acked() < r.end)
 }
+
+// OnlyShared reports whether friends share a radio channel with this node, and none is linked in another way.
+func (c *Copier) OnlyShared() bool {
+	return c.roster.those(func(f *friend) bool { return f.shared }) != 0 && c.roster.those(func(f *friend) bool { return f.up && !f.shared }) == 0
+}
+
+// SharedWait is how long the copies of so many bytes then take, if each of those friends has as many. Else it is 0.
+func (c *Copier) SharedWait(bytes int) (wait time.Duration) {
+	if !c.OnlyShared() {
+		return 0
+	}
+	for _, f := range c.roster.friends {
+		if f.shared && f.rated {
+			wait += airtime(copies*bytes, int64(f.kbitPerS))
+		}
+	}
+	return wait
+}

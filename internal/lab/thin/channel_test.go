@@ -1,0 +1,83 @@
+package thin
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/scenario"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/long"
+)
+
+// A street is friends on one radio channel.
+type street struct {
+	nodes          int
+	kbitPerS, loss float64
+	ideal, ring    bool
+	airtime        int
+}
+
+func (s street) play(t *testing.T, name string, seed uint64, span, patience time.Duration) Result {
+	t.Helper()
+	m := scenario.NewMedium("air", scenario.KISS, s.kbitPerS)
+	if m.Airtime = cmp.Or(s.airtime, m.Airtime); s.ideal {
+		m.KeyUp, m.Slot = 0, 0
+	}
+	setup := Channel(m, s.nodes, s.ring, s.loss)
+	r, err := Play(name, setup, Options{Seed: seed, Span: span, Patience: patience, Bytes: 200}, func(log *Log) (Network, error) {
+		return Simulate(setup.Scenario, sim.Options{Seed: seed, Workers: 1}, log)
+	})
+	if err != nil || r.Wrong > 0 || strings.Contains(r.Text, "never") || strings.Contains(r.Text, "not settled") {
+		t.Errorf("%+v, seed %d, %s: %s; %d wrong; %v", s, seed, name, r.Text, r.Wrong, err)
+	}
+	return r
+}
+
+func TestAFirstTextSoonCrossesASharedChannel(t *testing.T) {
+	for s, within := range map[street]time.Duration{
+		{nodes: 8, kbitPerS: 5.5, ideal: true}:             30 * time.Second,
+		{nodes: 8, kbitPerS: 5.5}:                          30 * time.Second,
+		{nodes: 16, kbitPerS: 5.5}:                         time.Minute,
+		{nodes: 8, kbitPerS: 1.2}:                          5 * time.Minute,
+		{nodes: 8, kbitPerS: 5.5, loss: 0.25}:              15 * time.Minute,
+		{nodes: 8, kbitPerS: 5.5, ring: true}:              15 * time.Minute,
+		{nodes: 2, kbitPerS: 1.2, ideal: true, airtime: 1}: 10 * time.Minute,
+	} {
+		for seed := range uint64(3) {
+			s.play(t, "start", seed, 0, within)
+		}
+	}
+}
+
+func TestIdleFriendsLeaveTheirChannelFree(t *testing.T) {
+	const span = 20 * time.Minute
+	for seed := range uint64(2) {
+		if r := (street{nodes: 8, kbitPerS: 5.5, ideal: seed == 0}).play(t, "idle", seed, span, time.Minute); r.Air.Busy > span/50 {
+			t.Errorf("seed %d: %s", seed, r.Text)
+		}
+	}
+}
+
+func TestOverloadDoesNotCollapseASharedChannel(t *testing.T) {
+	long.Test(t)
+	const span = 20 * time.Minute
+	for s, aMinute := range map[street]float64{{nodes: 8, kbitPerS: 5.5, ideal: true}: 15, {nodes: 8, kbitPerS: 5.5}: 7, {nodes: 8, kbitPerS: 5.5, loss: 0.25}: 3} {
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprint(s, seed), func(t *testing.T) {
+				t.Parallel()
+				best, flooded := s.play(t, "load-4", seed, span, time.Hour), s.play(t, "overload", seed, span, time.Hour)
+				if best.Units < aMinute*span.Minutes() || flooded.Units < 0.6*best.Units || !strings.Contains(flooded.Text, "refusals") {
+					t.Errorf("%s; and %s", best.Text, flooded.Text)
+				}
+			})
+		}
+	}
+}
+
+func TestAFileCrossesASharedChannel(t *testing.T) {
+	long.Test(t)
+	street{nodes: 8, kbitPerS: 5.5}.play(t, "file", 1, 20*time.Minute, 30*time.Minute)
+}

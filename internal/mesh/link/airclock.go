@@ -1,0 +1,155 @@
+package link
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// An airClock has the timers of a medium. One starts when its frame has left, and all but stands still during every frame,
+// since no answer can come then. So a busy channel causes no resends.
+type airClock struct {
+	keyUp    time.Duration // measured, beyond the Transport's; or unknownKeyUp
+	lateness Fading        // of answers, in time for which timers ran
+
+	stood         time.Duration // for how long timers have stood still in all
+	answeredStood time.Duration // that count, when the latest frame was sent that has been answered
+
+	busySince time.Duration // the end of the last long silence
+	spell     Fading        // for how long the channel has lately had none
+}
+
+const (
+	// usualKeyUp is the default of KISS. Timers allow for some of it until a frame has been answered.
+	usualKeyUp   = 500 * time.Millisecond
+	assumedKeyUp = usualKeyUp / 2
+	longestKeyUp = 2 * usualKeyUp
+	unknownKeyUp = wire.Never
+
+	longestAckWait = 2500 * time.Millisecond
+
+	// patientRounds is about the longest that a frame and its answer wait for a busy channel.
+	patientRounds = 4
+)
+
+// air is how long a packet holds the channel. A modem may take far longer to key up than for the bytes, and its owner seldom says so.
+func (m *medium) air(bytes int) time.Duration {
+	if m.keyUp == unknownKeyUp {
+		return m.OnAir(bytes)
+	}
+	return m.OnAir(bytes) + m.keyUp
+}
+
+// timing is the transport as timers should take it.
+func (m *medium) timing() Transport {
+	t := m.Transport
+	if m.keyUp != unknownKeyUp {
+		t.KeyUp += m.keyUp
+	} else if t.KeyUp == 0 {
+		t.KeyUp = max(0, assumedKeyUp-t.exchange()/2)
+	}
+	return t
+}
+
+func (l *Link) timing(to Endpoint) Transport {
+	if m := l.set.mediumOf(to); m != nil {
+		return m.timing()
+	}
+	return to.Transport()
+}
+
+// round is the time in which every node could send a full frame.
+func (m *medium) round() time.Duration { return time.Duration(m.stations()) * m.timing().OnAir(m.MTU) }
+
+func (m *medium) patience() time.Duration { return patientRounds * m.round() }
+
+// silence is how long nothing may be heard in the middle of an exchange. A frame is heard only when it ends.
+func (m *medium) silence() time.Duration { return m.timing().OnAir(m.MTU) + 2*m.timing().exchange() }
+
+// ackWait is how long an answer waits for a reply to ride on.
+func (m *medium) ackWait() time.Duration { return min(longestAckWait, m.timing().frameTime()) }
+
+// timeout is how long a frame that has left waits for its answer, while timers run.
+func (m *medium) timeout(now time.Duration) time.Duration {
+	timeout := max(m.silence()+m.ackWait(), m.lateness.Left(max(now, m.lateness.At), crowdHalfLife)*5/4)
+	return timeout + timeout*time.Duration(min(m.misses, 8))/8
+}
+
+// standStill slows the timers of all links for the time of a frame. They do not quite stop, or a channel that is never
+// silent would hide a loss.
+func (s *Set) standStill(m *medium, air time.Duration) {
+	stood := air * 3 / 4
+	m.stood += stood
+	for l := range s.All() {
+		if l.medium() == m {
+			for i := range l.session.flights {
+				l.session.flights[i].deadline += stood
+			}
+		}
+	}
+}
+
+// timeAnswer takes the frame that first names a flight. The quickest round trip shows the key-up.
+func (m *medium) timeAnswer(now, arrived time.Duration, f *flight, in *frame) {
+	bytes := m.OnAir(barePacket+f.size) + m.OnAir(barePacket+len(in.parcel))
+	keyUp := min((arrived-f.sentAt-in.ack.held-bytes)/2, longestKeyUp)
+	if f.stood > 0 { // else it went by a wire
+		m.keyUp = min(m.keyUp, max(0, keyUp))
+	}
+	if f.urgency != ackLater && in.ack.first {
+		m.lateness.raise(now, min(arrived-f.sentAt-(m.stood-f.stood), 2*m.timeout(now)), crowdHalfLife)
+	}
+}
+
+// noteSound takes the start of any frame.
+func (m *medium) noteSound(began time.Duration) {
+	if began > m.quietSince()+2*m.timeout(began) {
+		m.busySince = began
+	}
+}
+
+// noteSpell takes the end of another node's. A node's own tries at a dead link make no spell.
+func (m *medium) noteSpell(now time.Duration) {
+	m.spell.raise(now, min(now-m.busySince, time.Duration(m.stations()-1)*m.patience()), m.patience())
+}
+
+// wait is how long a packet and its reply may lately have waited for the channel. None waits longer than a spell lasts.
+func (m *medium) wait(now time.Duration) time.Duration {
+	return m.spell.Left(max(now, m.spell.At), m.patience()) + 2*m.timing().KeyUp
+}
+
+// MediumWait is how long a packet and its reply may lately have waited for the link's radio channel or its airtime, or 0 on any other way.
+// Timers above the link add it, since a repeat would only join the same queue.
+func (l *Link) MediumWait(now time.Duration) time.Duration {
+	if m := l.set.mediumOf(l.Address()); m != nil {
+		return m.wait(now) + l.set.airWait(m.endpoint, m.reserve()+m.OnAir(m.MTU))
+	}
+	return 0
+}
+
+// MediumWait is the least of its links', or of those in the circuit if there are any. So it is 0 while a wire works.
+func (s *Set) MediumWait(now time.Duration) time.Duration {
+	if !s.HasMedia() {
+		return 0
+	}
+	least, isolated := wire.Never, s.isolated()
+	for l := range s.All() {
+		if isolated || l.state.InCircuit() {
+			least = min(least, l.MediumWait(now))
+		}
+	}
+	if least == wire.Never {
+		return 0
+	}
+	return least
+}
+
+// isolated reports whether no link is in the circuit.
+func (s *Set) isolated() bool {
+	for l := range s.All() {
+		if l.state.InCircuit() {
+			return false
+		}
+	}
+	return true
+}

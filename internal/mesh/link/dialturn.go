@@ -1,0 +1,122 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// A new link costs a channel some kilobytes, so handshakes go one at a time. A link that mail waits for is dialled first.
+// Any other waits until the channel has been silent for a time that is drawn at random, so that of all nodes one goes first.
+type dialTurns struct {
+	dialAt    time.Duration // no link dials before this
+	dialledAt time.Duration // when one last did, or the node began to listen; 0 before that
+	draw      float64       // the part of the longest wait that the next dial has, or 0
+}
+
+// So many dials go first for each time that a link is wanted. A friend that has missed so many is most likely off.
+const wantedDials = 8
+
+// Want says that mail waits for the friend. That matters to a link on a radio that has no session.
+func (l *Link) Want() {
+	if l.radio != nil && l.session == nil {
+		l.turns.wantedDials = wantedDials
+		l.wake()
+	}
+}
+
+// wanted reports whether somebody waits for the link's next dial.
+func (l *Link) wanted() bool {
+	return l.turns.wantedDials > 0 || l.session != nil && (len(l.session.unacked) > 0 || l.pressing())
+}
+
+// onlyByRadio reports whether the friend has no other kind of address.
+func (l *Link) onlyByRadio() bool {
+	return isRadio(l.Address()) && !slices.ContainsFunc(l.addresses(), func(e Endpoint) bool { return !isRadio(e) })
+}
+
+// mayDial counts a dial on a radio channel, or says when to ask again. The friend's other addresses keep their pace.
+func (l *Link) mayDial(now time.Duration, to Endpoint) (again time.Duration, may bool) {
+	m := l.set.mediumOf(to)
+	if m == nil {
+		return now, true
+	}
+	if m.dialledAt == 0 {
+		l.set.countLinks()
+		m.dialledAt = now + 1
+	}
+	if at := l.dialTurn(now, m); now < at {
+		return at, false
+	}
+	if !l.affordsDial(now, to, now-l.turns.dialledAt) {
+		return now + steadyRedial, false
+	}
+	l.turns.wantedDials = max(0, l.turns.wantedDials-1)
+	l.turns.dialledAt, m.dialledAt, m.draw = now+1, now+1, 0
+	l.spaceTries(now, m, l.handshake.dials >= wantedDials || l.handshake.dials >= eagerDials && !l.wanted())
+	return now, true
+}
+
+// spaceTries follows a dial or a sounding. Tries that seem to be in vain cost the channel as much, however many nodes make them.
+func (l *Link) spaceTries(now time.Duration, m *medium, inVain bool) {
+	gap := dialExchanges * m.timing().exchange()
+	if inVain {
+		gap *= time.Duration(m.stations() - 1)
+	}
+	m.dialAt = now + gap + l.set.jitter(gap/4+1)
+}
+
+// maySound counts a sounding on a radio channel, unless the last try of any link there was too recent.
+func (l *Link) maySound(now time.Duration, to Endpoint) bool {
+	m := l.set.mediumOf(to)
+	if m == nil || m.links <= 1 {
+		return true
+	}
+	if now < max(m.dialAt, m.opensAt()) {
+		return false
+	}
+	l.spaceTries(now, m, !l.wanted())
+	return true
+}
+
+// dialTurn is when a link may dial on a medium, as far as can be told now.
+func (l *Link) dialTurn(now time.Duration, m *medium) time.Duration {
+	if h := &l.handshake; h.dials == 0 && h.knocked != nil {
+		if l.turns.dialledAt == 0 {
+			return m.opensAt()
+		}
+		return max(m.opensAt(), l.turns.dialledAt+m.timeout(now)) // the knock may have crossed that dial
+	}
+	at := max(m.dialAt, m.opensAt())
+	if l.wanted() {
+		return at
+	}
+	if m.draw == 0 {
+		m.draw = 1 - l.set.random.Float64()
+	}
+	wait := time.Duration(m.draw * float64(2*time.Duration(m.stations()-1)*m.timing().exchange()))
+	if m.stations() == 2 {
+		if !l.leads() && l.turns.dialledAt == 0 { // or a knock would collide with the dial of a friend that starts with it
+			at = max(at, m.dialledAt+2*m.timing().exchange()+wait)
+		}
+		return at
+	}
+	if !l.leads() {
+		wait += wait / 2
+	}
+	latest := m.dialledAt + m.patience() // however busy the channel is
+	if !l.set.isolated() {
+		latest += 3 * m.patience()
+	}
+	at = max(at, min(max(m.quietSince(), m.dialledAt)+m.timeout(now), latest)+wait)
+	for other := range l.set.All() {
+		if other != l && other.session == nil && other.radio == m.endpoint && other.handshake.redialAt <= now+time.Second && other.dialsBefore(l) {
+			return max(at, now+m.timing().exchange())
+		}
+	}
+	return at
+}
+
+// dialsBefore takes the link that has waited longest, and first one that needs no knock.
+func (l *Link) dialsBefore(other *Link) bool {
+	return l.wanted() || l.turns.dialledAt < other.turns.dialledAt || l.turns.dialledAt == other.turns.dialledAt && l.leads() && !other.leads()
+}
