@@ -1,0 +1,82 @@
+# One scheduler for a radio channel
+
+## The problem
+
+Eight friends on one channel of 5.5 kbit/s never passed a first text, once the lab had key-ups and collisions. Without those it took 266 to 294 s, the idle channel was 23% busy, and under load they passed under one text a minute.
+Each of the 28 links acted as if the channel were its own. Lateness caused resends, new handshakes and copies for further friends, and those caused more lateness.
+
+All figures are simulated with `voltmesh-lab radio channel`, unless they say otherwise. "Ideal" is `--ideal`. The default channel has [key-ups and collisions](radios-in-the-lab.md).
+
+## The study
+
+A prototype had tried these in turn, on an ideal channel with three seeds. It broke six tests, and had one medium for each node.
+
+| Option | First text, s | Idle % | Texts a minute |
+|---|---|---|---|
+| None | 271 to 288 | 24 | 2 to 3 |
+| One frame in the radio at a time, and timers that stand still | 151 to 172 | 23 | 5 to 6 |
+| + upper timers add the busy time; no prices; no extra keepers | 117 | 23 | 11 |
+| + handshakes in turn, mail's first | 41 | 23 | 11 |
+| + one budget of pings | 41 | 2.2 | 12 |
+| + one landmark, two fixed keepers, a pause after late answers | 42 to 47 | 2.2 | 13 |
+| + a single copy, which weakens a promise and was not built | 46 | 2.2 | 22 |
+
+Shorter mail timeouts gained nothing there, and nor did sending acknowledgements first. Rarer dials, longer timeouts and a lower `bit_s` did not cure the collapse.
+
+## What was built
+
+- **A medium** for each radio ([medium.go](../internal/mesh/link/medium.go)) replaced each link's pacer, window, key-up measure and dial gap on radios. Links on wires do not meet it.
+- **Timers** run at a quarter of their speed during any frame, and adapt to how late answers have been.
+- **A rest** after each turn, counted in the frames of others, keeps modems from contending.
+- **Handshakes** wait for a random silence, unless mail waits for that friend. A new session needs no pings, as the handshake has shown both directions.
+- **Pings** of all links together cost as much as those of one. They can now be half an hour apart, so a sender steps its key only once the friend has seen the last one.
+- **Above the link,** timers add `MediumWait`, a node keeps to two keepers and asks no third for lateness, links have no price, and the friend of lowest rank is the landmark. A link counts as thin as its share of the channel.
+
+## Each step
+
+The rows add up. Texts a minute are with 1 and with 32 under way for each pair, on one to three seeds.
+
+| Step | Ideal | Default channel | Collided, default |
+|---|---|---|---|
+| Before | 0.4; 0 | 0; 0 | 75% |
+| The medium alone, with a rest of a fixed time | 5.8; 5.0 | 1.0; 0 | 36; 50% |
+| + the layers above | 14.3; 14.4 | 4.2; 0 | 33; 49% |
+| + the rest counted in frames, and upper timers that may wait 200 s | 14.5; 16 | 6.0; 5 | 17; 25% |
+| + the inbox does not wait for its own copies | 14.5; 23 | 6.0; 10 | 17; 23% |
+
+The first text took 24 to 64 s until an offer itself hurried its friend's link, and 5 to 13 s after that.
+
+### The rest
+
+| Option, default channel | Texts a minute, 1 under way | Collided |
+|---|---|---|
+| A fixed time of 1; 2; 3; 5 rounds | 4.2; 4.5; 3.7; 2 | 33; 16; 10; 10% |
+| 0.7; 1; 1.3 frames for each talker | 3.4; 5.2; 6.2 | 52; 32; 20% |
+| 1.3 frames, and a silence of 1.3 usual frames counts as one (chosen) | 6.0 | 17% |
+| The same, but silences between frames do not count | 5.0 | 16% |
+| Several links send in one turn, up to one full frame | 4.1, and 0 under overload | 45% |
+
+A node cannot sense the carrier, and hears a frame only at its end. So a rest in seconds releases many nodes during one long frame, and a rest in frames releases one.
+The rest follows the node's own loss, so it costs nothing on an ideal channel. It cannot tell noise from collisions, so it follows the talkers too: a lone sender on a noisy channel hardly rests.
+
+A window of 1, 3 or 8 unanswered parcels gave 5.3, 5.9 and 6.0. Timers at half speed, a quarter or none were alike. Sending a lost frame again at once, in place of a ping that asks first, cut the median wait at 25% loss from 18 to 13 s.
+
+## Wrong guesses
+
+- **Overload was blamed on the senders.** Refusing sooner and a smaller window for each name changed little, and longer timers made it worse. The cause was at the receiver: an inbox takes no letter while its own copies are a second behind, which on a shared channel they always are. So bodies timed out and came three times.
+- **A node's links were taken to show the size of the channel.** In a ring of eight that all hear each other, 62% of frames collided. Session indexes in overheard frames now give the count, and it is 16%.
+- **A key-up that was assumed until measured** also slowed the pacing, so a link took too long to move to a quick spare radio. It now lengthens only timers.
+- **A busy time that ended with the first long silence** let all upper timers fire together at 25% loss. It fades instead, as the study had warned.
+
+## Airtime
+
+An image of the machine that is put back renews the allowance, and nothing can tell. So a radio sends less, such that one renewed allowance still fits the hour.
+
+| Option | Cost |
+|---|---|
+| A fifth at once, and three fifths evenly | A letter of 5.7 kB at 9,600 bit/s and 1% no longer goes at once, and the promise of a quarter changes |
+| **A quarter at once, and a half evenly** (chosen) | A backlog takes half as long again |
+
+A letter of 20 kB crosses such a link twice, as a copy and as a body, in about 44 s of airtime. No saving in the link makes that fit the 36 s that 90 minutes now give: parts that filled their frames would save 7% (reasoned).
+
+At 1,200 bit/s and 1%, pings every 75 s had taken most of what came back, and every parcel had waited until a full frame could be paid for. Pings now take a tenth, and mail waits only for its own size.
