@@ -127,15 +127,29 @@ func (l *Link) MediumWait(now time.Duration) time.Duration {
 	return 0
 }
 
-// MediumWait is the least of its links', or of those in the circuit if there are any. So it is 0 while a wire works.
+// MediumWait is the least of its links'.
 func (s *Set) MediumWait(now time.Duration) time.Duration {
+	return s.leastOnAir(func(l *Link, _ *medium) time.Duration { return l.MediumWait(now) })
+}
+
+// MediumPatience is how long a few exchanges with friends may take because of radio channels, even idle ones.
+func (s *Set) MediumPatience() time.Duration {
+	return s.leastOnAir(func(_ *Link, m *medium) time.Duration { return m.patience() })
+}
+
+// leastOnAir goes over the links in the circuit, or over all if there are none. It is 0 if one of those is on no radio.
+func (s *Set) leastOnAir(of func(*Link, *medium) time.Duration) time.Duration {
 	if !s.HasMedia() {
 		return 0
 	}
 	least, isolated := wire.Never, s.isolated()
 	for l := range s.All() {
 		if isolated || l.state.InCircuit() {
-			least = min(least, l.MediumWait(now))
+			m := s.mediumOf(l.Address())
+			if m == nil {
+				return 0
+			}
+			least = min(least, of(l, m))
 		}
 	}
 	if least == wire.Never {
