@@ -40,3 +40,15 @@ A real router, `opkg` and `procd`. Debian has neither program, so the package's 
 ## The bug fixes outgrew the check
 
 The fixes after 9ca07a8 took the MIPS program to 16,711,873 bytes, past the check's 16,500,000. Inlining was already off for all but the runtime and the ciphers. Turning it off for the runtime too saved only 65,536 bytes, and the older garbage collector saved none. The fixes stay, and the check now allows the 17 MB that the manual states.
+
+## The check measures flash
+
+The fixes after 0c78beb7 and the state store took the MIPS program from 16.97 to 17.55 MB, past the check's 17. A router needs the program to fit 16 MB of flash beside a system of 8, and its file system compresses each page of 4 KiB.
+
+| Option | Result |
+|---|---|
+| Sort through one function, in place of 46 copies of the generic sorts | About 0.4 MB of code, by the symbols' sizes, for changes in over 60 places. Not built: the next feature would use that up. |
+| Raise the limit on the file again | It would still say nothing of flash. |
+| **Limit the size after compressing each page, to 6.6 MB** | The 17.55 MB take 6.29 with LZMA, as in OpenWrt's JFFS2, and 7.25 with gzip. The first leaves about 2 MB for the folder. This lets the file grow by about 0.9 MB more. |
+
+Deleting `annex` and the applications' own files should give some back.
