@@ -134,11 +134,21 @@ func (d *daemon) takeAddresses(now time.Duration, q question, addresses []netip.
 		if q.onlyIPv4 {
 			continue
 		}
-		if err != nil && !w.failing {
+		if err != nil && w.failure == nil {
 			d.log.Printf("no address for %s yet: %v", f.Certificate.Name, err)
 		}
-		w.failing = err != nil
+		w.failure = err
 	}
+}
+
+// lookUpFailure says why one of a friend's host names was not found, if so.
+func (f *friend) lookUpFailure() error {
+	for _, w := range f.ways {
+		if w.failure != nil {
+			return fmt.Errorf("this machine cannot find %s: %w", w.address, w.failure)
+		}
+	}
+	return nil
 }
 
 // resolve returns the usable addresses, IPv4 first. A zone becomes the number of its interface.
@@ -172,17 +182,12 @@ func (q question) resolve(ctx context.Context, usable func(netip.Addr) bool) (ad
 	return slices.Compact(addresses), nil
 }
 
-func (q question) ask(ctx context.Context, host string) (found []netip.Addr, _ error) {
+func (q question) ask(ctx context.Context, host string) ([]netip.Addr, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
 	var resolver net.Resolver // a shared one would join this look-up to an earlier one
 	if q.onlyIPv4 {
-		return resolver.LookupNetIP(ctx, "ip4", host)
+		return inet.LookUpIPv4(ctx, &resolver, host)
 	}
-	answers, err := resolver.LookupIPAddr(ctx, host) // only this call keeps zones
-	for _, each := range answers {
-		ip, _ := netip.AddrFromSlice(each.IP)
-		found = append(found, ip.WithZone(each.Zone))
-	}
-	return found, err
+	return inet.LookUp(ctx, &resolver, host)
 }

@@ -1,4 +1,4 @@
-// Package inet has what UDP and TCP share in binding an address.
+// Package inet has what links and forwards share in binding an address, finding a host and connecting to it.
 package inet
 
 import (

@@ -18,3 +18,8 @@ func BindInAdvance(_, _ string, raw syscall.RawConn) error {
 	// If it is refused, the bind fails as before, and is tried again.
 	return raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_FREEBIND, 1) })
 }
+
+// limitSegments ignores a refusal, since most paths work without it.
+func limitSegments(fd uintptr) {
+	unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, longestSegment)
+}

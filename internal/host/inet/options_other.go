@@ -12,3 +12,5 @@ func takeBothKinds(_, _ string, _ syscall.RawConn) error { return errors.ErrUnsu
 
 // BindInAdvance does nothing here, so the node waits for its address.
 func BindInAdvance(_, _ string, _ syscall.RawConn) error { return nil }
+
+func limitSegments(uintptr) {}

@@ -15,6 +15,7 @@ import (
 
 	ws "github.com/coder/websocket"
 
+	"harborline.example/voltmesh/internal/host/inet"
 	"harborline.example/voltmesh/internal/mesh/link"
 )
 
@@ -42,6 +43,7 @@ type incomingKey struct{}
 
 // Serve takes connections at any path, until the listener is closed. A reverse proxy may add TLS.
 func (b *Bind) Serve(listener net.Listener) error {
+	inet.LimitSegments(listener)
 	awaitRequests(listener)
 	return b.serve(listener)
 }

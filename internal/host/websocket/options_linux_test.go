@@ -33,6 +33,53 @@ func TestBothEndsKeepTheirResendsFromBackingOff(t *testing.T) {
 	}
 }
 
+// The other end is a plain socket, as that of an older node or a proxy is.
+func TestEitherEndKeepsTheOthersSegmentsShort(t *testing.T) {
+	listen := func() net.Listener {
+		var config net.ListenConfig
+		config.SetMultipathTCP(false) // as a node's
+		l, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { l.Close() })
+		return l
+	}
+	plain, served := listen(), noticed{listen().(*net.TCPListener), make(chan struct{}, 1)}
+	dialled, err := new(places).dial(t.Context(), "tcp", plain.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dialled.Close()
+	go NewBind(t.Context(), nil).Serve(served)
+	<-served.accepting
+	for end, open := range []func() (net.Conn, error){plain.Accept, func() (net.Conn, error) { return net.Dial("tcp", served.Addr().String()) }} {
+		conn, err := open()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		control(conn.(syscall.Conn), func(fd int) {
+			if size, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG); err != nil || 40+20+size > 1280 {
+				t.Errorf("end %d sends segments of %d bytes: %v", end, size, err)
+			}
+		})
+	}
+}
+
+type noticed struct {
+	*net.TCPListener
+	accepting chan struct{}
+}
+
+func (n noticed) Accept() (net.Conn, error) {
+	select {
+	case n.accepting <- struct{}{}:
+	default:
+	}
+	return n.TCPListener.Accept()
+}
+
 func TestAConnectionThatSpeaksIsTakenBeforeASilentOne(t *testing.T) {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // as a node's

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 // lookUpPatience is how long a name that has worked before waits for a name server.
@@ -16,14 +18,14 @@ type places struct {
 	last     sync.Map      // by host and port
 }
 
-func (p *places) dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (p *places) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	if last, known := p.last.Load(address); known && !p.resolves(ctx, address) {
 		// If this fails, a name server that is only slow may have a new address.
-		if conn, err := (&net.Dialer{Timeout: tryGap / 2}).DialContext(ctx, network, last.(string)); err == nil {
+		if conn, err := inet.Dial(ctx, net.Dialer{Timeout: tryGap / 2}, last.(string)); err == nil {
 			return persist(conn), nil
 		}
 	}
-	conn, err := (&net.Dialer{Resolver: p.resolver}).DialContext(ctx, network, address)
+	conn, err := inet.Dial(ctx, net.Dialer{Resolver: p.resolver}, address)
 	if err != nil {
 		return nil, err
 	}
@@ -35,6 +37,6 @@ func (p *places) resolves(ctx context.Context, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, lookUpPatience)
 	defer cancel()
 	host, _, _ := net.SplitHostPort(address)
-	_, err := p.resolver.LookupHost(ctx, host)
+	_, err := inet.LookUp(ctx, p.resolver, host)
 	return err == nil
 }
