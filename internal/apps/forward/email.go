@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"mime"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -39,7 +41,20 @@ func contentOf(item Item) string {
 	if kind, _, _ := strings.Cut(strings.ToLower(strings.TrimSpace(content)), "/"); kind == "" || kind == "multipart" || kind == "message" {
 		content = "application/octet-stream"
 	}
-	return content + "\r\nContent-Disposition: attachment"
+	return content + "\r\nContent-Disposition: " + mime.FormatMediaType("attachment", map[string]string{"filename": item.ID + endingOf(item)})
+}
+
+// endings has only kinds that a desktop shows and does not run, since the sender chooses the type. Routers have no table of their own.
+var endings = map[string]string{
+	"image/jpeg": ".jpg", "image/png": ".png", "image/gif": ".gif", "image/webp": ".webp", "image/heic": ".heic", "image/avif": ".avif",
+	"audio/mpeg": ".mp3", "audio/mp4": ".m4a", "audio/ogg": ".ogg", "audio/wav": ".wav", "video/mp4": ".mp4", "video/webm": ".webm",
+	"application/pdf": ".pdf", "application/json": ".json", "application/zip": ".zip", "text/plain": ".txt",
+}
+
+// endingOf returns the end of an attachment's name, by which a desktop opens it. A photo that was sent with no type gets one too.
+func endingOf(item Item) string {
+	kind, _, _ := mime.ParseMediaType(item.Type)
+	return cmp.Or(endings[kind], endings[http.DetectContentType(item.Body)], ".bin")
 }
 
 func appendPart(b []byte, content string, body []byte) []byte {

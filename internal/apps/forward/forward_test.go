@@ -181,7 +181,7 @@ func TestOnlyABulletinThatIsRefusedIsPassed(t *testing.T) {
 			}
 		}))
 		to, _ := url.Parse(server.URL)
-		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: warnedTwice{}}
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}, account: new(account)}, node: warnedTwice{}}
 		f.nextBulletin(t.Context())
 		_, err := f.nextBulletin(t.Context())
 		for server.Close(); len(ids) > 0; {
@@ -207,7 +207,7 @@ func TestABulletinOnWhichAServerKeepsFailingIsPassed(t *testing.T) {
 			}
 		}))
 		to, _ := url.Parse(server.URL)
-		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: warnedTwice{}}
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}, account: new(account)}, node: warnedTwice{}}
 		for range mostFailures {
 			f.nextBulletin(t.Context())
 		}
@@ -233,7 +233,7 @@ func TestARestartRepeatsNoBulletinThatHasPassedARefusedOne(t *testing.T) {
 	to, _ := url.Parse(server.URL)
 	path := t.TempDir() + "/forwarded"
 	for range 2 {
-		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: warnedTwice{}}
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}, account: new(account)}, node: warnedTwice{}}
 		f.file.Path = path
 		f.readCursor()
 		f.nextBulletin(t.Context())
@@ -266,7 +266,7 @@ func TestABulletinThatEndsDuringARefusalIsNotSent(t *testing.T) {
 	}))
 	defer server.Close()
 	to, _ := url.Parse(server.URL)
-	f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}}, node: node}
+	f := &forward{destination: destination{Forward: folder.Forward{Webhook: to}, account: new(account)}, node: node}
 	if _, err := f.nextBulletin(t.Context()); err == nil || len(node.requests) != 1 {
 		t.Errorf("the server gets %d requests: %v", len(node.requests), err)
 	}
@@ -306,7 +306,7 @@ func TestASkipEndsTheForwardsPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var tries atomic.Int32
 		node := skipping{skipped: new(atomic.Bool)}
-		f := &forward{destination: destination{Forward: folder.Forward{Webhook: &url.URL{Scheme: "none"}}}, node: node}
+		f := &forward{destination: destination{Forward: folder.Forward{Webhook: &url.URL{Scheme: "none"}}, account: new(account)}, node: node}
 		go repeat(t.Context(), node.InboxGrowth, f.wasSkipped, func(ctx context.Context) (bool, error) {
 			tries.Add(1)
 			return f.nextMessage(ctx)

@@ -9,15 +9,19 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
+
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 // web follows no redirect. That could turn the call into a GET, whose success would free a message that nobody has.
 var web = func() http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.Proxy = func(r *http.Request) (*url.URL, error) { return proxyFor(r, http.ProxyFromEnvironment) }
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }
 	transport.TLSHandshakeTimeout = 0 // the try has a limit of its own
 	// HTTP/2 would put each retry on the connection that has just timed out. Pings would cut off a slow uplink.
 	transport.TLSClientConfig, transport.Protocols = nil, new(http.Protocols)
@@ -31,14 +35,16 @@ func proxyFor(r *http.Request, ofLinks func(*http.Request) (*url.URL, error)) (*
 	if proxy == nil || r.URL.Scheme != "https" {
 		return nil, err
 	}
-	ips, _ := net.DefaultResolver.LookupIP(r.Context(), "ip", r.URL.Hostname()) // perhaps only the proxy can find it
+	ips, _ := inet.LookUp(r.Context(), nil, r.URL.Hostname()) // perhaps only the proxy can find it
 	if slices.ContainsFunc(ips, inTheHouse) {
 		return nil, nil
 	}
 	return proxy, nil
 }
 
-func inTheHouse(ip net.IP) bool { return ip.IsLoopback() || ip.IsPrivate() || ip.IsLinkLocalUnicast() }
+func inTheHouse(ip netip.Addr) bool {
+	return ip.IsLoopback() || ip.IsPrivate() || ip.IsLinkLocalUnicast()
+}
 
 func (f *destination) toWebhook(ctx context.Context, item Item) error {
 	body, _ := json.Marshal(item) // its fields always can be

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/textproto"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/host/inet"
 )
 
 // A try that is cut short may have been taken, and is repeated whole. So it has time for a slow server and a slow uplink.
@@ -21,9 +23,16 @@ const (
 	timeForAByte  = time.Second / 250
 )
 
+const dialPatience = 30 * time.Second
+
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	return inet.Dial(ctx, net.Dialer{Timeout: dialPatience}, address)
+}
+
 // A destination is the server of a forward. Its methods are safe for concurrent use.
 type destination struct {
 	folder.Forward
+	*account
 	timeouts atomic.Int32 // in a row
 }
 
@@ -34,7 +43,7 @@ func (f *destination) send(ctx context.Context, item Item) error {
 	} else if f.Ntfy != nil {
 		to = f.toNtfy
 	}
-	return f.patiently(ctx, item, to)
+	return f.unlessDenied(item, func() error { return f.patiently(ctx, item, to) })
 }
 
 // refused reports whether a server has said that a repeat of the item will not help.

@@ -84,6 +84,18 @@ func TestAnEmailHasARollCallsChoices(t *testing.T) {
 	}
 }
 
+func TestAnAttachmentHasANameThatADesktopCanOpen(t *testing.T) {
+	for _, c := range []struct{ kind, body, name string }{
+		{"image/jpeg", "\xff", "id.jpg"}, {"Image/PNG; name=a.exe", "\xff", "id.png"}, {"", "\xff\xd8\xff", "id.jpg"},
+		{"application/pdf", "\xff", "id.pdf"}, {"application/x-msdownload", "MZ\xff", "id.bin"}, {"text/html", "<html>\xff", "id.bin"},
+	} {
+		email := emailOf(t, client.Message{ID: "id", Type: c.kind, Body: []byte(c.body)})
+		if how, params, err := mime.ParseMediaType(email.Header.Get("Content-Disposition")); how != "attachment" || params["filename"] != c.name {
+			t.Errorf("%q gives %s, %v, %v", c.kind, how, params, err)
+		}
+	}
+}
+
 func TestNoSendersTypeShapesAnEmail(t *testing.T) {
 	for _, kind := range []string{"multipart/mixed; boundary=cut", "Message/RFC822"} {
 		email := emailOf(t, client.Message{Type: kind, Body: []byte("--cut--")})

@@ -10,10 +10,7 @@ import (
 	"net/smtp"
 	"slices"
 	"strings"
-	"time"
 )
-
-const dialPatience = 30 * time.Second
 
 var errSpareTLS = errors.New("TLS has failed where it is not needed")
 
@@ -33,7 +30,7 @@ func (f *destination) converse(ctx context.Context, item Item, spareTLS bool) er
 	if secure {
 		port = "465"
 	}
-	tcp, err := (&net.Dialer{Timeout: dialPatience}).DialContext(ctx, "tcp", net.JoinHostPort(host, cmp.Or(f.SMTP.Port(), port)))
+	tcp, err := dial(ctx, net.JoinHostPort(host, cmp.Or(f.SMTP.Port(), port)))
 	if err != nil {
 		return err
 	}
@@ -61,7 +58,7 @@ func (f *destination) converse(ctx context.Context, item Item, spareTLS bool) er
 		return errSpareTLS
 	}
 	if password, _ := user.Password(); user != nil {
-		if err := server.Auth(&login{user: user.Username(), password: password}); err != nil {
+		if err := f.logIn(ctx, func() error { return server.Auth(&login{user: user.Username(), password: password}) }); err != nil {
 			return err
 		}
 	}
