@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -198,6 +199,37 @@ func TestNtfysClientSubscribesAtTheNode(t *testing.T) {
 		t.Errorf("a revoked token got %s", event)
 	}
 	home.expectInbox("office: one", "office: two")
+}
+
+// ntfy's Android app dials again only after a failure, which a closing frame is not.
+func TestOnlyAPollEndsWithAClosingFrame(t *testing.T) {
+	t.Parallel()
+	home := line(t, 1)[0]
+	settings, err := folder.Load(home.dir)
+	check(t, err)
+	subscribe := func(name, query string) *websocket.Conn {
+		header := http.Header{"Authorization": {"Bearer " + home.do("token", "add", name, "--can", "read")}}
+		socket, _, err := websocket.Dial(t.Context(), "http://"+settings.API+"/bulletins/ws"+query, &websocket.DialOptions{HTTPHeader: header})
+		check(t, err)
+		t.Cleanup(func() { socket.CloseNow() })
+		return socket
+	}
+	if _, _, err := subscribe("poller", "?poll=1").Read(t.Context()); websocket.CloseStatus(err) != websocket.StatusNormalClosure {
+		t.Errorf("a poll ends with: %v", err)
+	}
+	var phones []*websocket.Conn
+	for i := range 16 { // a frame would race with the node's exit
+		phones = append(phones, subscribe(fmt.Sprint("phone-", i), ""))
+		_, _, err := phones[i].Read(t.Context())
+		check(t, err)
+	}
+	home.do("token", "revoke", "phone-0")
+	home.end(syscall.SIGTERM)
+	for i, phone := range phones {
+		if _, _, err := phone.Read(t.Context()); err == nil || websocket.CloseStatus(err) != -1 {
+			t.Errorf("the stream of phone %d ends with: %v", i, err)
+		}
+	}
 }
 
 func TestMistakesInAForwardAreNamed(t *testing.T) {

@@ -62,7 +62,11 @@ func overWebSocket(w http.ResponseWriter, r *http.Request, flow func(context.Con
 	if err != nil {
 		return
 	}
-	defer phone.Close(websocket.StatusNormalClosure, "")
+	// ntfy's Android app dials again only after a failure, and a closing frame is none. So only a poll ends with one.
+	defer phone.CloseNow()
+	if once, _ := boolParameter(r, "poll"); once {
+		defer phone.Close(websocket.StatusNormalClosure, "")
+	}
 	flow(phone.CloseRead(r.Context()), func(n forward.Notification) error {
 		event, _ := json.Marshal(n)
 		ctx, cancel := context.WithTimeout(r.Context(), transferTimeout)
