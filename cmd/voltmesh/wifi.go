@@ -16,7 +16,7 @@ import (
 	"harborline.example/voltmesh/internal/host/inet"
 )
 
-const ownCertificateNote = "The node makes its own certificate, so each browser warns once."
+const ownCertificateNote = "The node makes its own certificate, so each browser warns of it, and may do so again each week."
 
 func wifiCommands() *cobra.Command {
 	off := leaf("off", "Stop serving them", 0, 0, func(cmd *cobra.Command, dir string, _ []string) error {

@@ -15,7 +15,7 @@ import { chromium } from "playwright-core";
 const rig = JSON.parse(process.env.VOLTMESH_RIG ?? assert.fail("run this with: go test ./cmd/voltmesh -run Browser"));
 
 /** Delivery resumes within 30 s, and the machine may be busy. */
-const patience = 40_000;
+export const patience = 40_000;
 
 export const desktop = { viewport: { width: 1100, height: 680 } };
 export const phone = { viewport: { width: 360, height: 700 }, isMobile: true, hasTouch: true };
@@ -23,19 +23,23 @@ export const phone = { viewport: { width: 360, height: 700 }, isMobile: true, ha
 /** A name that leads to the nodes too, as after DNS rebinding. Like any address but loopback, it is no secure context. */
 export const otherName = "node.test";
 
-export const browser = await chromium.launch({
-  executablePath: rig.chromium,
-  args: [
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--ignore-certificate-errors",
-    `--host-resolver-rules=MAP ${otherName} 127.0.0.1`,
-  ],
-});
+/** @param {...string} flags */
+export const launch = (...flags) =>
+  chromium.launch({
+    executablePath: rig.chromium,
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--no-first-run",
+      "--disable-background-networking",
+      "--disable-component-update",
+      "--disable-sync",
+      `--host-resolver-rules=MAP ${otherName} 127.0.0.1`,
+      ...flags,
+    ],
+  });
+
+export const browser = await launch("--ignore-certificate-errors");
 
 /**
  * Runs a command on a node, and returns what it prints.

@@ -2,7 +2,7 @@
 
 /** @import { ConversationPage, Entry } from "../types.js" */
 import { call, sleep } from "./api.js";
-import { explain, warn } from "./dom.js";
+import { warn, warnOfRetry } from "./dom.js";
 import { draftEvents, drafts, noteCursor, replaced, settle, taken } from "./drafts.js";
 
 const waitSeconds = 25;
@@ -89,7 +89,7 @@ export async function followBook(changed) {
     try {
       page = await unlessAsked(call("GET", `conversations?after=${encodeURIComponent(cursor)}&wait=${wait}s`, { wait }));
     } catch (error) {
-      warn("book", `${explain(error)} Trying again…`);
+      warnOfRetry("book", error);
       await sleep(retrySeconds);
       continue;
     }

@@ -122,6 +122,22 @@ export function warn(topic, text, ...remedies) {
 }
 
 /**
+ * Warns that a call has failed, and is repeated. A browser's consent to the node's own certificate runs out, in Chromium after a
+ * week, and it asks again only when a page loads. A script cannot tell that from a node that is off, where a reload would take the
+ * messages off the screen. So the reader decides.
+ * @param {string} topic
+ * @param {unknown} error
+ */
+export function warnOfRetry(topic, error) {
+  const text = `${explain(error)} Trying again…`;
+  const unconnected = error instanceof Error && error.cause instanceof TypeError;
+  if (!unconnected || location.protocol !== "https:") return warn(topic, text);
+  const remedy = "If the node is on, reload this page, and accept the browser's warning again.";
+  const reload = button("Reload", "", () => location.reload());
+  warn(topic, `${text} ${remedy}`, reload);
+}
+
+/**
  * @param {number} n
  * @param {string} thing
  */

@@ -7,7 +7,7 @@ import { allUnread, book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
 import { copy, offerScan } from "./codes.js";
 import { barLink, claimAddress, isOwn, mayDropToken, noteLink, signOut, wasSignedOut, whose } from "./device.js";
-import { attempt, dateSilences, explain, find, make, onSubmit, part, update, warn } from "./dom.js";
+import { attempt, dateSilences, explain, find, make, onSubmit, part, update, warn, warnOfRetry } from "./dom.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
 import { refreshInvitations } from "./invitations.js";
@@ -136,7 +136,7 @@ async function refresh() {
       update(part("links"));
       warn("status", "");
     }
-    warn("refresh", `${explain(error)} Trying again…`);
+    warnOfRetry("refresh", error);
   }
 }
 
