@@ -90,8 +90,11 @@ The seeds are of the draw at the time, which has changed since.
 
 `--aim apps` gives each node a program that adds, removes and acknowledges as readers, adds and removes people, answers its own roll calls, and writes a table of its own. A sighting must show the last confirmed call, or a later one. A call binds the node unless the simulator's disks show that its last copy was taken.
 Its first form found nothing in 4,000 seeds. Planted faults showed why: three of eight went unseen in 300 seeds, since later calls covered earlier ones and little was trimmed. So each program now falls quiet soon after some fault, and writes long values. That found four of the faults above within 4,000 seeds.
+The three planted faults still go unseen in 300 seeds: a trim that forgets tombstones, forks ordered by place, and an added reader that keeps its old birth. Other tests fail for each.
 On slow links it writes only short values, because the judge of mail's delays does not know of that load. So the search hardly draws staging, which has a test of its own.
 
 The judge allows three things. A node on an image is not judged until it catches up. A value that has been deleted binds no longer, though the deletion is lost. And it has the rule for a deletion and a call with no order, if the node restarted in between.
+
+Of seeds 20,000 to 23,999, 14 failed (simulated). Two are the open loss below. The other twelve are verdicts on mail: seven late, three that never settle, and two that are `unconfirmed` long before their deadline, after a damaged disk at one end and a lost one at the other. Those are not traced.
 
 **Still open:** after a fork, a catch-up drops the batches that follow a hole, to protect the order of letters. Rows in them need no such care, but go too (seeds 20132 and 22232). Keeping them is a change to mail's rules, and so needs the model first.
