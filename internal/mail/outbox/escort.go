@@ -17,7 +17,7 @@ func (q *queue) escort(now time.Duration) {
 		return
 	}
 	drafted := q.hasDrafts(now, m) && q.idle(now)
-	if !drafted && (m.size > longestGated || !office.GoesDirect(q.to.name)) || !q.reached(m.ready, maillog.Durable) {
+	if !drafted && (m.size > longestGated || !q.goesDirect()) || !q.reached(m.ready, maillog.Durable) {
 		return
 	}
 	switch q.escorted = m; {
@@ -35,6 +35,8 @@ func (q *queue) escort(now time.Duration) {
 	}
 	q.escorted = nil
 }
+
+func (q *queue) goesDirect() bool { return q.o.Escorts != nil && q.o.Escorts.GoesDirect(q.to.name) }
 
 // longestGated leaves room for the gate in a datagram. A longer letter would not share a radio's frame with its note anyway.
 const longestGated = 400

@@ -47,7 +47,7 @@ func (o *Outbox) stage(now time.Duration, h *heldOffer, tag letter.Tag) bool {
 	}
 	var stage *copies.Stage
 	if o.log.Copier.Forecast(now, len(h.offer.Body)).Staged {
-		stage = o.log.Copier.Stage(h.offer.Body, letter.PieceSize)
+		stage = o.log.Copier.StageLetter(to, h.offer.Body, letter.PieceSize)
 	} else if !o.stages(to) {
 		return false
 	}

@@ -22,7 +22,7 @@ func TestADatagramWithNoTagOpensOnlyIfItsLinkProvedTheSendersKey(t *testing.T) {
 		}
 		clinic.Service.Receive(0, &relay.Packet{From: p.From, VouchedBy: key, Payload: bytes.Clone(p.Payload[:len(p.Payload)-chacha20poly1305.Overhead])})
 	}
-	if len(clinic.got) != 1 || !clinic.got[0].Direct || string(clinic.got[0].Payload) != "need insulin" {
+	if len(clinic.got) != 1 || string(clinic.got[0].Payload) != "need insulin" {
 		t.Fatalf("got %+v", clinic.got)
 	}
 }

@@ -31,6 +31,7 @@ func (c *Copier) Passages() Passages { return Passages{roster: c.roster} }
 
 type passage struct {
 	via    *friend // or nil for a piece of this node's own letter; see enclose.go
+	to     *friend // the destination of such a letter, if that is a friend on a shared channel
 	handed int64   // its count, after this one
 	place  uint64  // the first of its batch
 	patch  keeper.Patch
@@ -90,11 +91,11 @@ func (c *Copier) copyFor(now time.Duration, f *friend, b *batch.Batch) *request 
 	c.patches(now, f, b, func(p *keeper.Patch) { r.Patches = append(r.Patches, *p) })
 	if b.Enclosed &^= f.bit; b.Rare().Staged != nil {
 		c.finishShare(now, f, r)
-	} else if r.Patches == nil && c.encloses(f) && b.Term == c.row.Head.Term {
+	} else if r.Patches == nil && c.encloses(f, b) && b.Term == c.row.Head.Term {
 		for _, p := range c.passagesFrom(b.Place) {
 			if p.place != b.Place {
 				break
-			} else if p.via == nil {
+			} else if p.via == nil && p.patch.Size >= f.leastEnclosure() {
 				r.Patches, b.Enclosed = append(r.Patches, p.patch), b.Enclosed|f.bit
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/stream"
@@ -29,6 +30,7 @@ type Stage struct {
 	body      []byte
 	pieceSize int
 	salt      uint64
+	to        *friend      // its destination, if that is a friend on a shared channel
 	batch     *batch.Batch // once it is logged
 }
 
@@ -123,8 +125,11 @@ func (c *Copier) Forecast(now time.Duration, bytes int) Forecast {
 }
 
 // Stage begins with a body that will leave in pieces of that size. The result must be given to Logged or to Unstage.
-func (c *Copier) Stage(body []byte, pieceSize int) *Stage {
-	s := &Stage{body: body, pieceSize: pieceSize, salt: c.friends.random.Uint64()}
+func (c *Copier) Stage(body []byte, pieceSize int) *Stage { return c.StageLetter("", body, pieceSize) }
+
+// StageLetter is Stage for a body that will leave for that name.
+func (c *Copier) StageLetter(to identity.Name, body []byte, pieceSize int) *Stage {
+	s := &Stage{to: c.roster.onAir(to), body: body, pieceSize: pieceSize, salt: c.friends.random.Uint64()}
 	c.Staged(s)
 	return s
 }
@@ -142,6 +147,9 @@ func (c *Copier) Staged(s *Stage) bool {
 	}
 	for bits.OnesCount64(takers) < copies {
 		f := c.quickest(len(s.body), takers)
+		if s.to != nil && c.quickest(len(s.body), takers|^s.to.bit) != nil { // the body then crosses to it only once
+			f = s.to
+		}
 		if !f.takesPieces() {
 			break
 		}
@@ -217,7 +225,7 @@ func (c *Copier) finishShare(now time.Duration, f *friend, r *request) {
 	lacks := func(g *friend) bool {
 		return g.up && g != f && (b.Holders|b.Sent)&g.bit == 0 && g.shareOf(sh.Stage) < 0
 	}
-	if f.airtime(stream.Fragment) > margin && c.roster.those(lacks) == 0 { // see encloses
+	if f == sh.to || f.airtime(stream.Fragment) > margin && c.roster.those(lacks) == 0 { // see encloses
 		b.Enclosed |= f.bit
 	}
 }
