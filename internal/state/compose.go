@@ -16,6 +16,11 @@ func (x *index) newStamp(head mark.Mark) stamp {
 
 func (x *index) composeDeletion(r Range, head mark.Mark) *deletion {
 	d := &deletion{span: r.span, stamp: x.newStamp(head), purges: r.purges()}
+	if !r.asOf.None() { // in those formats, earlier terms are lower
+		earlier, _ := slices.BinarySearch(x.terms, r.asOf.Term)
+		d.stamp = stamp{at: r.asOf, terms: x.terms[:earlier:earlier]}
+		return d
+	}
 	for _, t := range x.tombstones.within(r.span) { // so that it takes their place
 		for _, boot := range t.boots {
 			d.addBoot(mark.Mark{Boot: boot})
