@@ -50,3 +50,20 @@ One case looked like a cursor that skips: Ana's reader missed letters that her p
 The first storm fell from 48,214 breaches to 1,723, and 26002 from 11,870 to 1,287. Neither had mail in wrong hands. The second still had 71 such showings, and 61 letters in two inboxes. In the cases read, a restore had taken the token of a person whose record was lost, or only an older record of a name had come back.
 
 That fix [was undone](bugs/a-lost-record-gave-a-persons-mail-to-the-owner.md), as it lost mail.
+
+## Seed 77003, with people in tables
+
+Another tester's storm had 8,853 breaches, and its flags and record were lost too. So the seed was played twice more, with `--features --overlap --seconds 90 --gap 2`.
+A program sorted each breach by kind, and counted the friends that lost disks or were given up while its node was closed, or within 5 s before. As above, that is necessary for the last copy, and no proof.
+
+| Kind | `--rate 60`, ALL but images, forks and ends, and `kill,cut` | `--rate 80 --settle 90 --faults ALL,kill,cut` | Cause |
+|---|---|---|---|
+| Twice, out of order, in wrong hands, or `expired` and read | 0 | 0 | |
+| `unknown`, also in place of "no such person" | 495 | 614 | An end lost a disk. |
+| A final state became `unknown`, and what follows | 375 | 1,284 | Two or more friends went with the sender. |
+| Refused tokens, lost people, a reader that is back, keys that count as new, and carried mail that nobody asks for | 0 | 10,663 | One node lost its disk, and both its friends lost theirs before it had caught up. |
+| Missed by one reader | 4 | 5 | Two or more friends went with the destination. |
+| `delivered`, and then `unconfirmed` before the deadline | 6 | 0 | The sender had removed a person, lost its disk, and given up a friend. It looks like the purged letter whose outcome is lost, but had no damage. |
+| `expired` early | 1 | 0 | Her name passed on within the letter's own call. |
+| Unread mail at the end | 1 | 0 | A reader of the script was still there. |
+| All | 882 | 12,566 | |
