@@ -22,6 +22,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/invite"
 	"harborline.example/voltmesh/internal/apps/readers"
@@ -143,6 +144,8 @@ var (
 		"invite":             {invite.ErrRefused, mail.ErrDiskFull},
 		"accept":             {invite.ErrRefused, invite.ErrNone, mail.ErrDiskFull},
 		"endInvitation":      {invite.ErrNone, mail.ErrDiskFull},
+		"redeem":             append([]error{errSpent}, ofMail...),
+		"trace":              {node.BarredError{Bar: node.Revoked}, node.BarredError{Bar: node.Conflict}},
 		"reload":             {ErrNoWiFi},
 		"giveUp":             {mail.ErrNotAwaited},
 		"outbox":             append([]error{mail.ErrBadCursor}, ofMail...),
@@ -157,7 +160,13 @@ var (
 // example makes a request of an operation's examples.
 func example(t *testing.T, method, path string, operation *openapi3.Operation, card string) *http.Request {
 	query, header, body := url.Values{}, http.Header{"Authorization": {"Bearer " + token}}, ""
+	if path == redeemPath {
+		header.Set("Authorization", "Bearer "+access.TicketKey{}.Issue(token))
+	}
 	for _, p := range operation.Parameters {
+		if p.Value.Name == "seen" { // a cursor cannot be made up
+			continue
+		}
 		switch name, value := p.Value.Name, fmt.Sprint(p.Value.Example); p.Value.In {
 		case openapi3.ParameterInPath:
 			path = strings.Replace(path, "{"+name+"}", value, 1)
