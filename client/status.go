@@ -13,7 +13,7 @@ type Status struct {
 	Readers  []ReaderStatus `json:"readers"`
 
 	// Settled says that the node has nothing left to do to be reachable. A connected network has settled when
-	// all of its nodes have, with the same LandmarkDigest.
+	// all of its nodes have, with the same LandmarkDigest. That is 0 behind very thin links, and then says nothing.
 	Settled        bool     `json:"settled"`
 	Landmark       bool     `json:"landmark"`
 	Landmarks      int      `json:"landmarks"`

@@ -7,11 +7,14 @@ type View struct {
 	Alone     bool   // no other node is in that piece
 	Settled   bool   // by its own word
 	CaughtUp  bool   // its mail has
-	Landmarks uint64 // the digest of those that it knows
+	Landmarks uint64 // the digest of those that it knows, or 0 if very thin links keep most from it
 }
 
 // Ready reports whether the node has done its own part. One that is alone only has to be ready for mail.
 func (v View) Ready() bool { return v.Settled || v.Alone && v.CaughtUp }
+
+// inStub reports whether the node has settled without hearing all landmarks.
+func (v View) inStub() bool { return v.Settled && v.Landmarks == 0 }
 
 // Laggards returns the places of the views that are not ready, or that know other landmarks than most of those
 // that are ready in their piece. The network has settled when there are none.
@@ -22,14 +25,14 @@ func Laggards(views []View) (laggards []int) {
 	}
 	votes, commonest := map[ballot]int{}, map[int]ballot{}
 	for _, v := range views {
-		if b := (ballot{v.Piece, v.Landmarks}); v.Ready() {
+		if b := (ballot{v.Piece, v.Landmarks}); v.Ready() && !v.inStub() {
 			if votes[b]++; votes[b] >= votes[commonest[v.Piece]] {
 				commonest[v.Piece] = b
 			}
 		}
 	}
 	for i, v := range views {
-		if !v.Ready() || v.Landmarks != commonest[v.Piece].landmarks {
+		if !v.Ready() || v.Landmarks != commonest[v.Piece].landmarks && !v.inStub() {
 			laggards = append(laggards, i)
 		}
 	}

@@ -19,3 +19,10 @@ func TestEachPieceVotesAlone(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestNodesBehindVeryThinLinksDoNotVote(t *testing.T) {
+	got := Laggards([]View{{Settled: true}, {Settled: true}, {Settled: true, Landmarks: 7}, {CaughtUp: true}})
+	if want := []int{3}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -50,7 +50,7 @@ func (b *book) auditPage(now time.Duration) {
 	}
 	var due []*page
 	for _, p := range b.pages {
-		if p.audits > 0 && b.copies(p) && !p.narrow {
+		if p.audits > 0 && b.copies(p) && !p.narrow && !b.across(p.landmark) {
 			due = append(due, p)
 		}
 	}

@@ -70,7 +70,7 @@ func hail(now time.Duration, r *relay.Relay, landmark wire.ID, ids []wire.ID, ho
 		}
 	}
 	for l := range r.Links.All() {
-		if rest.body != nil && l.State().InCircuit() && fields.FriendLevel(landmark, l.Slot) < fields.Level(landmark) {
+		if rest.body != nil && l.State().InCircuit() && fields.FriendLevel(landmark, l.Slot) < fields.Level(landmark) && !fields.Parts(l.Slot) {
 			r.SendBy(now, l.Slot, packetOf(relay.Address{ID: l.ID}, rest))
 		}
 	}

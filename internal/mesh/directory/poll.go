@@ -60,7 +60,7 @@ func (c *clerk) hearPoll(now time.Duration, from relay.Address, m message) bool 
 	}
 	var listed, others []wire.ID
 	for _, prefix := range prefixes {
-		if id := wire.ID(prefix << (8*wire.IDSize - prefixBits)); !c.group.has(id) {
+		if id := wire.ID(prefix << (8*wire.IDSize - prefixBits)); !c.group.has(id) || c.inStub() {
 			others = append(others, id)
 		}
 	}

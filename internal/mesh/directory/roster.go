@@ -104,7 +104,10 @@ func (w *watch) advance(now time.Duration) {
 	}
 	next := w.followAt
 	for i, r := range w.rosters {
-		if r.wanted = r.wanted || now >= r.beganAt+pollAgainAfter; !r.wanted && !r.running && r.miss <= missChance {
+		if r.wanted = r.wanted || now >= r.beganAt+pollAgainAfter; w.stubPollDue(now, r) {
+			r.miss = 1
+		}
+		if !r.wanted && !r.running && r.miss <= missChance {
 			continue
 		}
 		if next = min(next, max(r.dueAt, w.pollAt)); next <= now {
@@ -165,7 +168,7 @@ func (w *watch) pollWatched(now time.Duration, ids []wire.ID) {
 		if g := w.groupOf(some[0]); !g.heldBy(holder) {
 			holder = cmp.Or(w.inTurn(w.anchoring.allHolders(g), w.rounds), holder)
 		}
-		at += w.airtime(holder, (len(m.body)+2*pollOverhead)*pollShare)
+		at += w.pollTime(holder, len(m.body)+2*pollOverhead)
 		w.sent, w.pollAt = w.sent+1, at
 		w.anchoring.ask(now, holder, m)
 	}

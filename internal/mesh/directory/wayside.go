@@ -18,7 +18,8 @@ type Wayside struct {
 // NewWayside is for a relay that has no [Directory].
 func NewWayside(r *relay.Relay) *Wayside {
 	w := &Wayside{relay: r}
-	r.Gist, r.Fields.Receded = gist, func(now time.Duration, id wire.ID, slot int, _ bool) { w.noteLoss(now, id, slot) }
+	r.Gist, r.Local = gist, staysOnItsSide
+	r.Fields.Receded = func(now time.Duration, id wire.ID, slot int, _ bool) { w.noteLoss(now, id, slot) }
 	return w
 }
 

@@ -10,5 +10,6 @@
 //   - the epoch, which the sink raises to renew a field that others have withdrawn (epoch.go);
 //   - the sag, which is the part of the fall that prices have caused (sag.go);
 //   - the [Limit], which says how little the way to the sink can carry (limit.go);
-//   - for a landmark the transit, which is the time that a short packet needs to get there (transit.go).
+//   - for a landmark the transit, which is the time that a short packet needs to get there (transit.go);
+//   - for a landmark a label, if its field has crossed a very thin link (label.go, gate.go).
 package field

@@ -81,6 +81,8 @@ func (t *Table) wantEpoch(now time.Duration, r uint16) {
 	after := echoTime
 	if !t.rows[r].pressing() {
 		after = 2 * t.period()
+	} else if t.comesAcross(r) {
+		after = gateEchoTime
 	} else if t.doomed(now, t.rows[r].id) {
 		after = slowEchoTime
 	}
@@ -109,7 +111,7 @@ func (t *Table) sendRequest(now time.Duration, q *request) {
 	if via := t.bestOffer(q.row); via >= 0 && (via != q.via || now-q.sentAt >= mergeRequestsFor) {
 		q.via, q.sentAt = via, now
 		haste := Quick
-		if w := &t.rows[q.row]; w.is(wanted) && !t.doomed(now, w.id) {
+		if w := &t.rows[q.row]; w.is(wanted) && !t.doomed(now, w.id) || t.comesAcross(q.row) {
 			haste = Urgent | Sole
 		}
 		t.mark(q.row, int(via), asking, haste)

@@ -245,6 +245,7 @@ func FuzzHear(f *testing.F) {
 	f.Add(advert{again: true}.append(nil))
 	f.Add(advert{id: landmark, epoch: 3, request: true}.append(advert{id: landmark, level: Top, epoch: 2}.append(nil)))
 	f.Add(advert{id: small}.append(advert{id: small, level: 1, sag: mostSag}.append(nil)))
+	f.Add(advert{id: landmark, level: Top, label: 1<<labelBits - 1}.append(advert{id: landmark + 2, level: Top, label: inner}.append(nil)))
 	f.Fuzz(func(t *testing.T, adverts []byte) {
 		m := ring(1, 4, 0)
 		m.tables[0].Hold(0, small, 2*Floor)

@@ -37,7 +37,7 @@ func (r *Relay) enterRace(p *Packet, least time.Duration) {
 	if !p.far || p.aim == 0 {
 		return
 	}
-	if _, level := r.strongestAnchor(&p.To.Anchors); 10*(field.Top-level) <= raceTenths*(field.Top-r.horizon.level) {
+	if _, level := r.strongestAnchor(&p.To); 10*(field.Top-level) <= raceTenths*(field.Top-r.horizon.level) {
 		return
 	}
 	for i, anchor := range p.To.Anchors.List() {

@@ -110,7 +110,7 @@ func (r *Relay) hopAsScout(p *Packet) int {
 	}
 	if p.near = slot >= 0; !p.near {
 		_ = slices.DeleteFunc(p.To.Anchors[:], r.uselessAnchor)
-		followed, _ = r.strongestAnchor(&p.To.Anchors)
+		followed, _ = r.strongestAnchor(&p.To)
 		slot = r.highestFriend(p, followed)
 	}
 	if !p.keepsOutOf(r.id) && (slot < 0 || wasNear && !p.near || !r.climbs(p, followed, slot)) {

@@ -1,0 +1,50 @@
+# A hamlet behind one slow radio
+
+## The problem
+
+A hamlet loses its fibre and keeps a radio of 5 kbit/s, with 30 texts a minute each way. At 4,000 simulated nodes, p99 was 100 s and 1,199 letters were late. Control traffic took 34% of the radio: the landmarks' news 22%, look-ups 10% and adverts 5% in an earlier run.
+All of that grows with the coast. At 40,000 nodes, one pass of the landmarks' fields would take 6 s of the radio, and one book 80 minutes (reasoned).
+
+[The manual](../docs/design.md#stubs-behind-very-thin-links) describes what was built. All figures are simulated unless marked.
+
+## The prototype
+
+A study tried four switches on 0c78beb7, with no groups, older nodes or large towns: `ask` for names singly, `short` parcels, `gate` (both ends of a radio are always landmarks) and one `default` field.
+
+| 500 nodes, three seeds | p99, s | After a minute | Control: first minute; later, % | Late |
+|---|---|---|---|---|
+| None | 17 to 31 | 3 to 15 | 23 to 31; 3 to 13 | 38 |
+| `short` | 11 to 25 | 3 to 11 | 23 to 31; 2 to 17 | 2 |
+| `ask` | 10 to 28 | 3 to 4 | 12 to 15; 1.5 | 12 |
+| Both, and `gate` | 6 to 19 | 3 to 4 | 11 to 14; 1.5 | 0 |
+| All four | 7 to 14 | 3 to 4 | 5 to 6; 1.6 | 0 |
+| 4,000 nodes, one seed: none | 75 | 47 | 34; 34 | 990 |
+| `ask`, `short` | 49 | 30 | 25; 7 | 684 |
+| All four | 15 | 4 | 8; 2.6 | 4 |
+
+In that study, shorter timeouts for mail gained nothing, and gates that were elected before the other landmarks multiplied all control traffic by up to six.
+
+## Choices
+
+**No standing gates.** Before the cut, neither end of a radio can tell which is the hamlet's. The prototype made both landmarks, which is about 540 more at 40,000 nodes in all weathers, and their random ranks would spoil the estimate that sets the directory's groups.
+Here the exits are landmarks that exist anyway. The inner gate serves only after the cut, and only if its hamlet has no landmark. Former anchors forward by the stub's page. The price is a few seconds at the cut, and a new landmark's empty book.
+
+**A stub's landmark is still heard everywhere.** That is one for each cut-off hamlet that had none: about 215 at 40,000 nodes if all 270 are cut off (reasoned). The sixth version elects at least as many after such a cut.
+To keep that field regional, an exit would have to list the hamlet's names on its own page and forward their mail, and every address would have to name that exit. That was not built.
+
+**The heavier side is the world.** The lowest rank cannot be the root, since it lies in a hamlet one time in five. A weight is the bit length of a side's count of landmarks, and then its lowest ID, so two gates agree exactly if they are on one side.
+
+**Older nodes.** A mark that spreads from each old node through the whole network would let one straggler undo every stub, and would count to infinity when that one left. A flag that climbs the exit's own field has neither fault.
+
+## What failed, and wrong guesses
+
+- **The first version was no better than none** (p99 30 s against 23). A home's look-up turned from one of the hamlet's landmarks to the next, each asked across, and each repeated after a second. Look-ups took 13 kB of the first minute.
+- **A default route for any landmark's ID** flushed every stranded hello and tether across the radio, and they queued for 25 s. Only an address with anchors now follows an exit.
+- **An exit's field came back 3 to 4 s after the last echo,** since it needed a new epoch from a network that took its landmarks to be dying. The first offer across a gate now renews the allowance by itself.
+- **Dropping repeats at the gate made one letter a minute late.** The check that goes with a repeat got through, so the sender took the gate for a relay that swallows bodies, and went round it for ever. The two now share one fate.
+- **Telling a sender that its way is thin did harm.** Its timeout then grows to 10 to 18 s, which is what any loss during the cut costs it. Capping that at 3 s was worse still: p99 19 s against 17, since the repeats fill the radio.
+- **A spare radio can be the shorter way** to an exit. It then drew that field, no friend showed the gate another way, and half a connected network took itself for a stub. Such offers now stay out of the circuit.
+- **If only one end knew the link's rate,** the two sides could open and close in turn. The light side now goes on labelling its exits.
+- **A chain of 17 small towns on thin bridges got worse** (survey seed 1 with hamlets, 300 nodes: p99 55 to 70 s against 42), as look-ups crossed many bridges to the heaviest town. A side of comparable size is now told everything: 32 s.
+- **A body waited 30 s at a gate while later ones passed.** In fair queueing the clock moves only when a sender has its second turn, and at a gate nearly every sender is new.
+- **Short parcels on every thin link** broke the test that pieces of failed letters stop crossing, in a small network. They are now short only at a stub's gate.
