@@ -39,6 +39,7 @@ const (
 	floodStream
 	restartStream
 	mediaStream
+	hamletStream
 )
 
 // The sizes that a plan may be given.
@@ -69,6 +70,7 @@ type Plan struct {
 	Weathers []string
 	Flood    string // a key of floods, or empty
 	Media    bool   // some nodes share channels or have slow uplinks; no seed decides that
+	Hamlets  bool   // some are added, which lose their fibres and keep slow radios; nor does a seed decide that
 }
 
 // NewPlan draws a seed's plan. With nodes at 0, the seed draws the size too.
@@ -112,6 +114,9 @@ func (p Plan) Draw() *scenario.Scenario {
 	if p.Media {
 		l.addMedia(draw.New(p.Seed, mediaStream))
 	}
+	if p.Hamlets {
+		l.addHamlets(draw.New(p.Seed, hamletStream))
+	}
 	return l.Scenario
 }
 
@@ -126,6 +131,9 @@ func (p Plan) Name() string {
 	}
 	if p.Media {
 		name += "; shared media"
+	}
+	if p.Hamlets {
+		name += "; hamlets"
 	}
 	return name
 }
