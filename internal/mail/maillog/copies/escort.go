@@ -54,9 +54,6 @@ func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *reque
 	}
 	if b.Place == b.Last {
 		c.unhurried = unhurried{b, now + secondRest}
-		if f.sparing() { // there the outcome is some round trips away
-			c.unhurried.until += 4 * f.transit(smallBatch)
-		}
 	}
 	return note
 }
