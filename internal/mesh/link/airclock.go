@@ -118,13 +118,17 @@ func (m *medium) wait(now time.Duration) time.Duration {
 	return m.spell.Left(max(now, m.spell.At), m.patience()) + 2*m.timing().KeyUp
 }
 
-// MediumWait is how long a packet and its reply may lately have waited for the link's radio channel or its airtime, or 0 on any other way.
+// MediumWait is how long a packet and its reply may lately have waited for the link's medium or its airtime, or 0 if it has none.
 // Timers above the link add it, since a repeat would only join the same queue.
 func (l *Link) MediumWait(now time.Duration) time.Duration {
-	if m := l.set.mediumOf(l.Address()); m != nil {
+	switch m := l.queue(); {
+	case m == nil:
+		return 0
+	case m.Airtime > 0:
 		return m.wait(now) + l.set.airWait(m.endpoint, m.reserve()+m.OnAir(m.MTU))
+	default:
+		return m.wait(now)
 	}
-	return 0
 }
 
 // MediumWait is the least of its links'.
@@ -132,12 +136,12 @@ func (s *Set) MediumWait(now time.Duration) time.Duration {
 	return s.leastOnAir(func(l *Link, _ *medium) time.Duration { return l.MediumWait(now) })
 }
 
-// MediumPatience is how long a few exchanges with friends may take because of radio channels, even idle ones.
+// MediumPatience is how long a few exchanges with friends may take because of media, even idle ones.
 func (s *Set) MediumPatience() time.Duration {
 	return s.leastOnAir(func(_ *Link, m *medium) time.Duration { return m.patience() })
 }
 
-// leastOnAir goes over the links in the circuit, or over all if there are none. It is 0 if one of those is on no radio.
+// leastOnAir goes over the links in the circuit, or over all if there are none. It is 0 if one of those has no medium.
 func (s *Set) leastOnAir(of func(*Link, *medium) time.Duration) time.Duration {
 	if !s.HasMedia() {
 		return 0
@@ -145,7 +149,7 @@ func (s *Set) leastOnAir(of func(*Link, *medium) time.Duration) time.Duration {
 	least, isolated := wire.Never, s.isolated()
 	for l := range s.All() {
 		if isolated || l.state.InCircuit() {
-			m := s.mediumOf(l.Address())
+			m := l.queue()
 			if m == nil {
 				return 0
 			}

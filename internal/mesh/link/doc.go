@@ -14,7 +14,7 @@
 //	narrows.go     drops long packets
 //	change.go      suddenly becomes far slower or longer
 //	address.go     fails at one of the friend's addresses; race.go looks for a quicker one
-//	uplink.go      shares a slow modem with the node's other links
+//	uplink.go      shares a slow modem with the node's other links; narrowuplink.go finds its rate if that is very low
 //	upkeep.go      shares a channel that dials and pings alone could fill
 //	stall.go       only seems bad, because processors are short
 //

@@ -24,8 +24,9 @@ type frame struct {
 	ack     ack
 	cap     int // kbit/s, or 0; only a frame without a parcel tells it
 
-	fine  bool // its sender takes fineParts; likewise
-	alarm bool // its sender has just lost a link; likewise
+	narrow bool // its sender has a narrow uplink, and wants few pings; likewise
+	fine   bool // its sender takes fineParts; likewise
+	alarm  bool // its sender has just lost a link; likewise
 
 	dated bool
 	clock uint16 // the sender's, if it is dated
@@ -77,12 +78,13 @@ const (
 	fieldAlarm              // empty too
 	fieldReading            // milliseconds, as a varint
 	fieldAsksReading        // empty
+	fieldNarrow             // empty
 
 	partFields = 3 + 1
 )
 
 func (f *frame) append(b []byte) []byte {
-	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.alarm || f.reading != 0 || f.asksReading
+	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.narrow || f.alarm || f.reading != 0 || f.asksReading
 	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
 		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
@@ -106,6 +108,9 @@ func (f *frame) append(b []byte) []byte {
 	}
 	if f.alarm {
 		b = append(b, fieldAlarm, 0)
+	}
+	if f.narrow {
+		b = append(b, fieldNarrow, 0)
 	}
 	if f.fine {
 		b = append(b, fieldFine, 0)
@@ -166,6 +171,8 @@ func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
 		f.asksReading = true
 	case fieldAlarm:
 		f.alarm = true
+	case fieldNarrow:
+		f.narrow = true
 	case fieldFine:
 		f.fine = true
 	case fieldPart:

@@ -59,7 +59,7 @@ func (l *Link) awaitsMedium(now time.Duration, m *medium) (until time.Duration, 
 	switch {
 	case now < m.opensAt():
 		return m.opensAt(), true
-	case l.AckDue(now) || l.set.unanswered(m) < mostUnanswered && !l.friendsTurn():
+	case m == l.set.narrow.medium, l.AckDue(now) || l.set.unanswered(m) < mostUnanswered && !l.friendsTurn():
 		return 0, false
 	}
 	l.session.blocked = true
