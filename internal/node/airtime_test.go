@@ -76,7 +76,6 @@ func TestAnAbsentFriendLeavesTheOthersTheirAirtime(t *testing.T) {
 }
 
 func TestAFriendsReturnLeavesTheOthersTheirAirtime(t *testing.T) {
-	knownissue.Expect(t, "Mail is late when many links share one slow channel")
 	for seed := range uint64(4) {
 		net := rationed(t, seed, 9.6, 1, 2)
 		deliverSize(t, net, nth(0), nth(1), 12, time.Minute)
@@ -152,7 +151,6 @@ func TestAFirstTextIsNotStoppedByItsOwnNotes(t *testing.T) {
 }
 
 func TestAFirstTextTakesLittleMoreThanItsAirtime(t *testing.T) {
-	knownissue.Expect(t, "A radio of about 1 kbit/s with an airtime of 1% can need many hours after a start")
 	for _, kbitPerS := range []float64{1, 1.2} {
 		net := rationed(t, 0, kbitPerS, 1, 1)
 		net.Run(5 * time.Second)

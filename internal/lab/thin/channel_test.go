@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
@@ -26,12 +27,16 @@ func (s street) play(t *testing.T, name string, seed uint64, span, patience time
 	if m.Airtime = cmp.Or(s.airtime, m.Airtime); s.ideal {
 		m.KeyUp, m.Slot = 0, 0
 	}
-	setup := Channel(m, s.nodes, s.ring, s.loss)
-	r, err := Play(name, setup, Options{Seed: seed, Span: span, Patience: patience, Bytes: 200}, func(log *Log) (Network, error) {
-		return Simulate(setup.Scenario, sim.Options{Seed: seed, Workers: 1}, log)
+	return mustPlay(t, name, Channel(m, s.nodes, s.ring, s.loss), Options{Seed: seed, Span: span, Patience: patience, Bytes: 200})
+}
+
+func mustPlay(t *testing.T, name string, s Setup, o Options) Result {
+	t.Helper()
+	r, err := Play(name, s, o, func(log *Log) (Network, error) {
+		return Simulate(s.Scenario, sim.Options{Seed: o.Seed, Workers: 1}, log)
 	})
 	if err != nil || r.Wrong > 0 || strings.Contains(r.Text, "never") || strings.Contains(r.Text, "not settled") {
-		t.Errorf("%+v, seed %d, %s: %s; %d wrong; %v", s, seed, name, r.Text, r.Wrong, err)
+		t.Errorf("%d nodes at %v kbit/s, seed %d, %s: %s; %d wrong; %v", len(s.Nodes), s.Media[0].KbitPerS, o.Seed, name, r.Text, r.Wrong, err)
 	}
 	return r
 }
@@ -49,6 +54,19 @@ func TestAFirstTextSoonCrossesASharedChannel(t *testing.T) {
 		for seed := range uint64(3) {
 			s.play(t, "start", seed, 0, within)
 		}
+	}
+}
+
+func TestARationedRadioPassesAFirstTextDespiteCollisions(t *testing.T) {
+	for seed := range uint64(12) {
+		street{nodes: 2, kbitPerS: 1.2, airtime: 1}.play(t, "start", seed, 0, 3*time.Hour)
+	}
+}
+
+func TestARationedRadioPassesAFirstTextInTenMinutesDespiteCollisions(t *testing.T) {
+	knownissue.Expect(t, "A radio of about 1 kbit/s with an airtime of 1% can need an hour after a start")
+	for seed := range uint64(12) {
+		street{nodes: 2, kbitPerS: 1.2, airtime: 1}.play(t, "start", seed, 0, 10*time.Minute)
 	}
 }
 

@@ -121,14 +121,15 @@ func (m *medium) wait(now time.Duration) time.Duration {
 // MediumWait is how long a packet and its reply may lately have waited for the link's medium or its airtime, or 0 if it has none.
 // Timers above the link add it, since a repeat would only join the same queue.
 func (l *Link) MediumWait(now time.Duration) time.Duration {
-	switch m := l.queue(); {
-	case m == nil:
+	m := l.queue()
+	if m == nil {
 		return 0
-	case m.Airtime > 0:
-		return m.wait(now) + l.set.airWait(m.endpoint, m.reserve()+m.OnAir(m.MTU))
-	default:
+	}
+	if m.Airtime == 0 {
 		return m.wait(now)
 	}
+	// Both ends run short together, and each of their packets then waits for others that are being saved up for.
+	return m.wait(now) + 4*max(0, l.set.owed(m.endpoint)-AllowanceSpan/2)
 }
 
 // MediumWait is the least of its links'.

@@ -57,7 +57,8 @@ func (p *Packet) asksAgain() bool {
 func (r *Relay) overRation(now time.Duration, slot int, p *Packet) bool {
 	port := &r.ports[slot]
 	cost, scarce := r.Links.At(slot).AirCost(p.wireSize())
-	if cost == 0 || !p.asksAgain() {
+	ownStream := p.Kind == Keeping && p.From == r.id && p.To.ID == r.Links.At(slot).ID // its timers know of the shortage, and a gap would stop it
+	if cost == 0 || ownStream || !p.asksAgain() {
 		return false
 	}
 	maps.DeleteFunc(port.rations, func(_ shape, r ration) bool { return r.until <= now })
