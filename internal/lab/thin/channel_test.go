@@ -19,6 +19,7 @@ type street struct {
 	kbitPerS, loss float64
 	ideal, ring    bool
 	airtime        int
+	tnc            bool // the modems key up slowly, and then send all that they have
 }
 
 func (s street) play(t *testing.T, name string, seed uint64, span, patience time.Duration) Result {
@@ -26,6 +27,9 @@ func (s street) play(t *testing.T, name string, seed uint64, span, patience time
 	m := scenario.NewMedium("air", scenario.KISS, s.kbitPerS)
 	if m.Airtime = cmp.Or(s.airtime, m.Airtime); s.ideal {
 		m.KeyUp, m.Slot = 0, 0
+	}
+	if s.tnc {
+		m.KeyUp, m.Slot, m.Burst, m.Frame = 400*time.Millisecond, 100*time.Millisecond, 7, 255
 	}
 	return mustPlay(t, name, Channel(m, s.nodes, s.ring, s.loss), Options{Seed: seed, Span: span, Patience: patience, Bytes: 200})
 }
@@ -92,6 +96,13 @@ func TestOverloadDoesNotCollapseASharedChannel(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestFramesShareAKeyUpWhereModemsAllowIt(t *testing.T) {
+	const span = 20 * time.Minute
+	if r := (street{nodes: 8, kbitPerS: 9.6, tnc: true}).play(t, "load-4", 1, span, time.Hour); r.Units < 6*span.Minutes() {
+		t.Error(r.Text)
 	}
 }
 

@@ -107,7 +107,11 @@ func (l *Link) dialTurn(now time.Duration, m *medium) time.Duration {
 	if !l.set.isolated() {
 		latest += 3 * m.patience()
 	}
-	at = max(at, min(max(m.quietSince(), m.dialledAt)+m.timeout(now), latest)+wait)
+	calm := max(m.quietSince(), m.dialledAt) + m.timeout(now)
+	if m.mailAt > 0 { // its next step may be waiting for a resend
+		calm = max(calm, m.mailAt+2*m.round())
+	}
+	at = max(at, min(calm, latest)+wait)
 	for other := range l.set.All() {
 		if other != l && other.session == nil && other.radio == m.endpoint && other.handshake.redialAt <= now+time.Second && other.dialsBefore(l) {
 			return max(at, now+m.timing().exchange())

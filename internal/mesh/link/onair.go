@@ -57,7 +57,7 @@ func (l *Link) measureOnAir(now, arrived time.Duration, m *medium, f *flight, in
 // awaitsMedium reports whether a parcel must wait for a turn or an answer, and until when. One may always ride on an answer.
 func (l *Link) awaitsMedium(now time.Duration, m *medium) (until time.Duration, waits bool) {
 	switch {
-	case now < m.opensAt():
+	case !m.open(now):
 		return m.opensAt(), true
 	case m == l.set.narrow.medium, l.AckDue(now) || l.set.unanswered(m) < mostUnanswered && !l.friendsTurn():
 		return 0, false
