@@ -61,6 +61,27 @@ The rest follows the node's own loss, so it costs nothing on an ideal channel. I
 
 A window of 1, 3 or 8 unanswered parcels gave 5.3, 5.9 and 6.0. Timers at half speed, a quarter or none were alike. Sending a lost frame again at once, in place of a ping that asks first, cut the median wait at 25% loss from 18 to 13 s.
 
+### Modems that send several frames after one key-up
+
+Eight friends at 9,600 bit/s with a key-up of 400 ms and slots of 100 ms stand for direwolf's defaults. With one parcel in each turn they passed 1.6 texts a minute, or 3.3 with 4 under way.
+A node now sees from overheard frames that modems send bursts, and then serves several links in one turn: 5.1 and 9.7. Modems that key up for each frame stay at 1.1 and 1.7, with over 40% of frames colliding. A longer rest did not help them.
+
+## A narrow uplink
+
+Twelve friends behind 8 kbit/s sent 2,800 bytes of copies for each text, as each late keeper was replaced by a further one. Nobody tells the node its rate.
+But answers on all links are late, and come in the order of sending, so the bytes between two of them give it: most estimates were within 5% of the truth. A medium then paces all links that are no radios.
+
+| `radio uplink`, one seed, 6 minutes | First text, s | Idle % | p99 at 8 a minute, s | Texts a minute: 1; 32 under way |
+|---|---|---|---|---|
+| Before | 50 | 18 | 13 | 13; 23 |
+| Pacing, and rare pings | 44 | 8.6 | 5.6 | 36; 50 |
+| Two keepers, longer timers above the link, and rare pings | 41 | 7.7 | 6.3 | 51; 90 |
+| **Both** | 41 | 7.1 | 3.0 | 57; 95 |
+| Both, and parcels of at most 0.25 s | 39 | 6.9 | 4.0 | 57; 74 |
+
+Friends see a quick wire, so a field in bare frames asks them to ping every 20 s. A NAT would forget a longer pause. At first the rate crept up with every packet, and an idle home soon believed in 27 kbit/s. It now creeps only while there is a backlog.
+The links keep their prices, so that others' mail avoids such a home. The shared window and the turns of tries in `uplink.go` and `upkeep.go` stay: they serve wider uplinks, and the time before a rate is known.
+
 ## Wrong guesses
 
 - **Overload was blamed on the senders.** Refusing sooner and a smaller window for each name changed little, and longer timers made it worse. The cause was at the receiver: an inbox takes no letter while its own copies are a second behind, which on a shared channel they always are. So bodies timed out and came three times.
@@ -80,3 +101,26 @@ An image of the machine that is put back renews the allowance, and nothing can t
 A letter of 20 kB crosses such a link twice, as a copy and as a body, in about 44 s of airtime. No saving in the link makes that fit the 36 s that 90 minutes now give: parts that filled their frames would save 7% (reasoned).
 
 At 1,200 bit/s and 1%, pings every 75 s had taken most of what came back, and every parcel had waited until a full frame could be paid for. Pings now take a tenth, and mail waits only for its own size.
+
+On an ideal channel the first text then took under 20 s. With key-ups and collisions it took 5 minutes to 3 hours, and later texts never came.
+
+| Option, 12 seeds | Within 10 minutes | Slowest |
+|---|---|---|
+| Upper timers add the wait for one frame's airtime | 1 | 3 hours |
+| They add up to an hour once half of the allowance is gone | 6 | never |
+| The ration on repeats spares a node's own stream to its keeper | 1 | 48 minutes |
+| **Both** | 7 | 83 minutes |
+| Both, and upkeep waits until 70% or 90% of the allowance is back | 1; 0 | 56; 112 minutes |
+
+The ration had taken segments of equal length for repeats, and each gap stopped the stream. Holding upkeep back failed because a keeper's session is upkeep, and mail waits for it.
+
+## Real processes
+
+One run each, of 6 minutes, on a busy machine. On an ideal channel, eight friends passed a first text after 5.5 s, idled at 0.3%, and passed 15.5, 20.8 and 20.2 texts a minute with 1, 4 and 32 under way.
+Two upgraded nodes and one each of 0c78beb7 and 9ca07a8 passed mail in every direction on one channel of 9,600 bit/s, and lost no link.
+
+## What is left
+
+- A whole start of eight friends is still about 100 kB. If all eight write at once in its first minute, their texts take 1 to 5 minutes on the default channel.
+- In a ring of eight, a first text across four hops takes 2 to 7 minutes, mostly for the directory.
+- Radio bridges that carry UDP are not overheard, so they get only what a narrow uplink does.
