@@ -2,8 +2,6 @@ package link
 
 import (
 	"time"
-
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // This is what a link does differently while a [medium] carries it. It measures no queue, rate or stall of its own, and its
@@ -63,7 +61,7 @@ func (l *Link) awaitsMedium(now time.Duration, m *medium) (until time.Duration, 
 		return 0, false
 	}
 	l.session.blocked = true
-	return wire.Never, true
+	return now + m.timeout(now), true // the link that fills the window may leave the medium with no answer
 }
 
 // friendsTurn reports whether so much awaits an answer that the friend sends one at once. A further frame would collide with it.
