@@ -112,6 +112,8 @@ On an ideal channel the first text then took under 20 s. With key-ups and collis
 | **Both** | 7 | 83 minutes |
 | Both, and upkeep waits until 70% or 90% of the allowance is back | 1; 0 | 56; 112 minutes |
 
+Half of the allowance proved too early at 9,600 bit/s, where mail then slept for minutes after a fade with airtime in hand. The timers now add four times the wait for one full frame, which is about the same at 1,200 bit/s.
+
 The ration had taken segments of equal length for repeats, and each gap stopped the stream. Holding upkeep back failed because a keeper's session is upkeep, and mail waits for it.
 
 ## Real processes

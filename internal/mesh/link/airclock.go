@@ -129,7 +129,7 @@ func (l *Link) MediumWait(now time.Duration) time.Duration {
 		return m.wait(now)
 	}
 	// Both ends run short together, and each of their packets then waits for others that are being saved up for.
-	return m.wait(now) + 4*max(0, l.set.owed(m.endpoint)-AllowanceSpan/2)
+	return m.wait(now) + 4*l.set.airWait(m.endpoint, m.reserve()+m.OnAir(m.MTU))
 }
 
 // MediumWait is the least of its links'.

@@ -12,8 +12,8 @@ import (
 //   - Pings and answers of a link that is up may use the last of it. So a link outlasts a wait.
 //   - Other tries within a session leave half of the reserve, and parcels wait for all of it, unless they go with an answer.
 //   - A handshake waits until the session could be paid for too.
-//   - Dials that go unanswered keep their pace only while the allowance is nearly whole. After that they share half
-//     of what comes back, or far less if a working link runs short.
+//   - Dials that go unanswered keep their pace only while the allowance is nearly whole. After that they share three
+//     quarters of what comes back, or far less if a working link runs short.
 const (
 	// RadioQueue is the most airtime that a host lets wait in a radio. It can move a packet into the next hour.
 	RadioQueue = 20 * time.Second
@@ -129,7 +129,7 @@ func (s *Set) dialGap(to Endpoint, bytes int) time.Duration {
 		case working && l.address == to && s.scarce(to):
 			return t.slowDialGap()
 		case !working && slices.Contains(l.addresses(), to):
-			gap += 2 * t.earning(t.OnAir(bytes))
+			gap += t.earning(t.OnAir(bytes)) * 4 / 3
 		}
 	}
 	return min(gap, t.slowDialGap())
