@@ -119,7 +119,20 @@ The ration had taken segments of equal length for repeats, and each gap stopped 
 ## Real processes
 
 One run each, of 6 minutes, on a busy machine. On an ideal channel, eight friends passed a first text after 5.5 s, idled at 0.3%, and passed 15.5, 20.8 and 20.2 texts a minute with 1, 4 and 32 under way.
+On the default channel the first text took 19 s, and 9.3 texts a minute passed with 4 under way. An overload passed only 2.7 in those first minutes, since each node had let in eight letters whose copies went first. It now lets in four, and six simulated minutes pass 4.5 to 7.7 in place of 3.2 to 7.3.
+Through eight direwolves at 9,600 bit/s, a first text was delivered after 37 s. Of eight more that were offered together just then, seven took 160 to 340 s, and one had not come after 400.
 Two upgraded nodes and one each of 0c78beb7 and 9ca07a8 passed mail in every direction on one channel of 9,600 bit/s, and lost no link.
+
+## The result
+
+Seeds 11 to 13, with copies kept at the correspondent too. Two storms of 300 nodes with no radio gave the same figures before and after.
+
+| Eight friends | First text, s | Idle % | Texts a minute: 1; 4; 32 under way | 50 kB, s |
+|---|---|---|---|---|
+| 5.5 kbit/s, ideal | 4.7 | 0.8 | 18.7; 21; 21 | 370 to 420 |
+| 5.5 kbit/s | 6 | 0.9 to 1.3 | 8.4; 10; 10.7 | 370 to 830 |
+| The same with 25% loss | 10 to 23, and over 200 on other seeds | 1.9 | 4.5; 6.2; 5.8 | 720 to 1,300 |
+| 1.2 kbit/s | 22 to 45 | 23 in the first hour, while links come up | 1.3; 1.5; 1.4 | 4,000 to 6,600 |
 
 ## What is left
 

@@ -120,10 +120,19 @@ func TestALeafWithOneAnchorLeavesItsRadioIdle(t *testing.T) {
 }
 
 func TestARadioWithAirtimeInHandIsSoonBackAfterAFade(t *testing.T) {
-	for seed, fade := range []time.Duration{12 * time.Second, 25 * time.Second, 40 * time.Second, 90 * time.Second, 20 * time.Minute} {
+	soonBackAfter(t, 6, 12*time.Second, 25*time.Second, 40*time.Second, 90*time.Second, 20*time.Minute)
+}
+
+func TestARadioWithUnderHalfOfItsAllowanceIsSoonBackAfterAFade(t *testing.T) {
+	soonBackAfter(t, 13, 12*time.Second, 25*time.Second, 40*time.Second, 90*time.Second)
+}
+
+// soonBackAfter has so many texts use airtime before each fade.
+func soonBackAfter(t *testing.T, texts int, fades ...time.Duration) {
+	for seed, fade := range fades {
 		t.Run(fade.String(), func(t *testing.T) {
 			net := rationed(t, uint64(seed), 9.6, 1, 1)
-			for i := range 6 {
+			for i := range texts {
 				deliverSize(t, net, nth(i%2), nth(1-i%2), 12, time.Minute)
 			}
 			net.Change(nth(0), nth(1), func(w *radio.Conditions) { w.Loss = 1 })
