@@ -86,6 +86,7 @@ The links keep their prices, so that others' mail avoids such a home. The shared
 
 - **Overload was blamed on the senders.** Refusing sooner and a smaller window for each name changed little, and longer timers made it worse. The cause was at the receiver: an inbox takes no letter while its own copies are a second behind, which on a shared channel they always are. So bodies timed out and came three times.
 - **A node's links were taken to show the size of the channel.** In a ring of eight that all hear each other, 62% of frames collided. Session indexes in overheard frames now give the count, and it is 16%.
+- **Holding handshakes back for two rounds after any mail** sped few first texts, and drew the start out. It was dropped.
 - **A key-up that was assumed until measured** also slowed the pacing, so a link took too long to move to a quick spare radio. It now lengthens only timers.
 - **A busy time that ended with the first long silence** let all upper timers fire together at 25% loss. It fades instead, as the study had warned.
 

@@ -10,7 +10,7 @@ import (
 
 func TestAHomeFindsTheRateOfItsNarrowUplink(t *testing.T) {
 	long.Test(t)
-	const span = 3 * time.Minute
+	const span = 6 * time.Minute
 	setup := Uplink(scenario.NewMedium("dsl", scenario.Router, 8), 12, 0)
 	for seed := range uint64(2) {
 		play := func(name string) Result {

@@ -9,8 +9,7 @@ import (
 // A census lists who is heard on a radio channel. Frames name no sender, but a sealed one has the index of its session at the
 // receiver, which stands for one direction of one link.
 type census struct {
-	voices []voice       // the latest first
-	mailAt time.Duration // when a frame was last heard that a message had caused
+	voices []voice // the latest first
 }
 
 type voice struct {
@@ -30,9 +29,7 @@ func (m *medium) count(now time.Duration, packet []byte) {
 		return
 	}
 	index := binary.BigEndian.Uint16(packet[1:])
-	if m.forget(index); !IsControl(packet) {
-		m.mailAt = now
-	}
+	m.forget(index)
 	m.voices = slices.Insert(m.voices[:min(len(m.voices), mostVoices-1)], 0, voice{index, now})
 	for now-m.voices[len(m.voices)-1].heardAt > 3*m.heartbeat() {
 		m.voices = m.voices[:len(m.voices)-1]

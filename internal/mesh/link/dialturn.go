@@ -108,9 +108,6 @@ func (l *Link) dialTurn(now time.Duration, m *medium) time.Duration {
 		latest += 3 * m.patience()
 	}
 	calm := max(m.quietSince(), m.dialledAt) + m.timeout(now)
-	if m.mailAt > 0 { // its next step may be waiting for a resend
-		calm = max(calm, m.mailAt+2*m.round())
-	}
 	at = max(at, min(calm, latest)+wait)
 	for other := range l.set.All() {
 		if other != l && other.session == nil && other.radio == m.endpoint && other.handshake.redialAt <= now+time.Second && other.dialsBefore(l) {
