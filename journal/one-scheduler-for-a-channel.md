@@ -130,10 +130,10 @@ Seeds 11 to 13, with copies kept at the correspondent too. Two storms of 300 nod
 
 | Eight friends | First text, s | Idle % | Texts a minute: 1; 4; 32 under way | 50 kB, s |
 |---|---|---|---|---|
-| 5.5 kbit/s, ideal | 4.7 | 0.8 | 18.7; 21; 21 | 370 to 420 |
-| 5.5 kbit/s | 6 | 0.9 to 1.3 | 8.4; 10; 10.7 | 370 to 830 |
-| The same with 25% loss | 10 to 23, and over 200 on other seeds | 1.9 | 4.5; 6.2; 5.8 | 720 to 1,300 |
-| 1.2 kbit/s | 22 to 45 | 23 in the first hour, while links come up | 1.3; 1.5; 1.4 | 4,000 to 6,600 |
+| 5.5 kbit/s, ideal | 4.7 | 0.7 | 18.7; 22; 25 | 235 |
+| 5.5 kbit/s | 6 | 0.7 to 1.4 | 8.6; 11; 11.4 | 360 to 660 |
+| The same with 25% loss | 14 to 24, and over 200 on other seeds | 1.6 to 2 | 4.8; 6.2; 5.8 | 620 to 790 |
+| 1.2 kbit/s, measured for an hour | 22 to 45 | 1.3 to 3.2 | 1.5; 1.8; 1.8 | 1,900 to 5,500 |
 
 ## What is left
 
