@@ -68,7 +68,7 @@ func TestARationedRadioPassesAFirstTextDespiteCollisions(t *testing.T) {
 }
 
 func TestARationedRadioPassesAFirstTextInTenMinutesDespiteCollisions(t *testing.T) {
-	knownissue.Expect(t, "A radio of about 1 kbit/s with an airtime of 1% can need an hour after a start")
+	knownissue.Expect(t, "A radio of about 1 kbit/s with an airtime of 1% can need many hours after a start")
 	for seed := range uint64(12) {
 		street{nodes: 2, kbitPerS: 1.2, airtime: 1}.play(t, "start", seed, 0, 10*time.Minute)
 	}
