@@ -1,7 +1,9 @@
 package main
 
 import (
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -30,4 +32,42 @@ func TestAUsedLinkGetsNoTokenFromAnOldFolderThatIsCatchingUp(t *testing.T) {
 	friend.start()
 	eventually(t, "the catch-up", func() bool { return m.status().Mail.CaughtUp })
 	redeem("401", "second")
+}
+
+// The log has the record, but an ordinary start waits some seconds for a friend before it reads that.
+func TestAUsedLinkGetsNoTokenFromAnOldRegisterWhileTheNodeStarts(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	m, friend := members[0], members[1]
+	base, ticket, _ := strings.Cut(m.do("page"), "#token=")
+	redeem := func(browser string) int {
+		request, _ := http.NewRequestWithContext(t.Context(), "POST", base+"v1/redeem", nil)
+		request.Header = http.Header{"Authorization": {"Bearer " + ticket}, "Idempotency-Key": {"the claim of the " + browser}}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	eventually(t, "the start", func() bool { return m.status().Mail.CaughtUp })
+	register := filepath.Join(m.dir, "revocations")
+	old, err := os.ReadFile(register)
+	check(t, err)
+	if status := redeem("first"); status != http.StatusOK {
+		t.Fatal(status)
+	}
+	check(t, m.api.Reload(t.Context())) // logs what is revoked
+	m.do("send", friend.name, "all before this has its copy", "--wait")
+	m.kill()
+	friend.kill()
+	check(t, os.WriteFile(register, old, 0o600))
+	m.runAsItIs()
+	eventually(t, "the refusal", func() bool {
+		status := redeem("second")
+		if status == http.StatusOK {
+			t.Fatal("the link gave its token again")
+		}
+		return status == http.StatusUnauthorized
+	})
 }

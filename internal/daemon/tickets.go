@@ -2,12 +2,10 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/host/folder"
-	"harborline.example/voltmesh/internal/mail"
 )
 
 // ticketSave is how long a browser waits for the folder's disk.
@@ -36,14 +34,11 @@ func (d *daemon) Spend(ctx context.Context, ticket access.Ticket, claim string) 
 	return true, nil
 }
 
-// mayLackTrades fails until a catch-up has ended, as an old folder has forgotten the tickets that were spent since.
+// mayLackTrades fails while the log is closed, as an old folder has forgotten the tickets that were spent since.
 // A token that it gave out meanwhile could not be taken back. The ticket itself stops working once the record is back.
 func (d *daemon) mayLackTrades() error {
 	return d.read(func(now time.Duration) error {
 		_, err := d.node.Term(now)
-		if closed, is := errors.AsType[*mail.Closed](err); is && !closed.Behind {
-			return nil
-		}
 		return err
 	})
 }
