@@ -20,7 +20,7 @@ const (
 type leeway struct{ older, younger time.Duration }
 
 // checkAge checks that a read dates its message between the offer and its answer. An age that says "at least" may only be
-// too low, and only if clocks or links have hidden some time. An estimate may be out either way, by what those have hidden.
+// too low, and by any amount only if clocks have hidden some time. An estimate may be out either way, by what clocks and links have hidden.
 func (j *judge) checkAge(row int, read history.Read) {
 	m := &j.messages[row]
 	accepted, latest := read.At-read.Age, read.At
@@ -37,17 +37,19 @@ func (j *judge) checkAge(row int, read history.Read) {
 		return
 	}
 	vouched, hidden := j.ageLeeways(j.s.Traffic[row], m.offered, read.At)
+	skew := j.linkSkew(m.offered, read.At)
 	switch {
 	case within(vouched):
 	case read.AgeIs == history.AtLeast && hidden != leeway{} && within(leeway{vouched.older, read.At}),
-		read.AgeIs == history.Estimated && within(hidden):
+		read.AgeIs == history.AtLeast && within(leeway{vouched.older, skew}),
+		read.AgeIs == history.Estimated && within(leeway{hidden.older + skew, hidden.younger + skew}):
 		j.limit(report.UnmeasuredTime)
 	default:
 		j.falseState(row, report.Wrong, read.At, "read %s with the age %s, given as %s", moment(read.At), read.Age, read.AgeIs)
 	}
 }
 
-// ageLeeways returns the error that friends cannot see in the ends' restarts, and all that clocks and links can have hidden.
+// ageLeeways returns the error that friends cannot see in the ends' restarts, and all that clocks can have hidden.
 func (j *judge) ageLeeways(r scenario.Row, first, last time.Duration) (vouched, hidden leeway) {
 	for node := range j.lives {
 		l := &j.lives[node]
@@ -62,10 +64,19 @@ func (j *judge) ageLeeways(r scenario.Row, first, last time.Duration) (vouched, 
 		vouched = leeway{vouched.older + min(early, unseen), vouched.younger + min(late, unseen)}
 		hidden = leeway{hidden.older + early, hidden.younger + late}
 	}
-	for _, f := range j.s.Faults {
-		if f.Action == scenario.Disturb && f.At <= last { // a link is taken to be as quick both ways
-			hidden = leeway{hidden.older + f.Air.Delay/2, hidden.younger + f.Air.Delay/2}
-		}
-	}
 	return vouched, hidden
+}
+
+// linkSkew is the error that comes of taking each link to be as quick both ways, by its longest delay between two times.
+func (j *judge) linkSkew(first, last time.Duration) (skew time.Duration) {
+	for _, faults := range j.airs {
+		var longest time.Duration
+		for i, f := range faults {
+			if ended := i+1 < len(faults) && faults[i+1].At < first; f.Action == scenario.Disturb && f.At <= last && !ended {
+				longest = max(longest, f.Air.Delay)
+			}
+		}
+		skew += longest / 2
+	}
+	return skew
 }

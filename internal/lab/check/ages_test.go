@@ -16,6 +16,10 @@ func TestAnAgeIsRightUnlessItSaysOtherwise(t *testing.T) {
 		r.send(1, 0, 2).deliver(11, func(read *history.Read) { read.Age, read.AgeIs = sec(age), as })
 	}
 	stepWhileOff := func(r run) { r.outage(scenario.Kill, 0, 3, 9); r.step(4, 0, time.Minute) }
+	delay := func(r run, from, to float64) {
+		r.outage(scenario.Disturb, 0, from, to)
+		r.s.Faults[len(r.s.Faults)-2].Air.Delay = 6 * time.Second
+	}
 	runCases(t, map[string]func(run){
 		"ok: nearly right":                 func(r run) { aged(r, 9.5) },
 		"false_status: too young":          func(r run) { aged(r, 8) },
@@ -39,7 +43,10 @@ func TestAnAgeIsRightUnlessItSaysOtherwise(t *testing.T) {
 		"false_status: an estimate beyond the step": func(r run) { stepWhileOff(r); flagged(r, 80, history.Estimated) },
 		"false_status: an estimate with no cause":   func(r run) { flagged(r, 12, history.Estimated) },
 		"false_status: at least, with no cause":     func(r run) { flagged(r, 4, history.AtLeast) },
-		"ok: at least":                              func(r run) { stepWhileOff(r); flagged(r, 4, history.AtLeast) },
-		"false_status: at least, and too high":      func(r run) { stepWhileOff(r); flagged(r, 70, history.AtLeast) },
+		"ok: an estimate across a slow link":        func(r run) { delay(r, 0, 9); flagged(r, 13, history.Estimated) },
+		"false_status: that link was calm again":    func(r run) { delay(r, 0, 0.5); flagged(r, 13, history.Estimated) },
+		"false_status: at least, beyond its delay":  func(r run) { delay(r, 0, 9); flagged(r, 4, history.AtLeast) },
+		"ok: at least":                         func(r run) { stepWhileOff(r); flagged(r, 4, history.AtLeast) },
+		"false_status: at least, and too high": func(r run) { stepWhileOff(r); flagged(r, 70, history.AtLeast) },
 	})
 }
