@@ -40,7 +40,22 @@ Conflicts are saved in the cache, like the keys in use. Every node has them, so 
 Now each conflict that concerns a node is a row in its log, with the keys that it keeps to. That also spares it the wait. A node that was off when the conflict was found has no row, and 2 of 60 such runs still failed.
 So a datagram that is only put by binds to no key, and a node that has just started hears no mail for 3 s once a friend shows conflicts that it lacks. Then 500 of 500 held, with up to 30% loss.
 
-**Not built:** a row for every correspondent's key. It would also hold behind friends on 0c78beb7, but costs a record and its copies for each new name.
+## A pin for each correspondent
+
+Those rows need somebody to know of the conflict. Nobody does if the first home went off before the second was heard, and a friend on 0c78beb7 passes none on. A lost cache then still sent mail to the other home.
+So the log has a pin for each name that the node has exchanged mail with: its ID and four bytes of its key. The office takes no other key for that name, warns when it meets one, and goes on looking for the first. A notice or a friend's card comes first.
+
+| Where to keep it | Result |
+|---|---|
+| A row in a table, with the whole certificate | Reasoned. It would prove the conflict at once, but takes about 170 bytes a name, which is 7 MB after an alert to 40,000. |
+| A field of the era's note, the outcome and the inbox's verdict | Reasoned. Every outcome would carry it, since any may be the one that a trim keeps. |
+| A record of its own, in the batch of the first note or verdict | **Chosen.** It is 11 bytes, once, and needs no sync or packet of its own. A letter waits for its note, so it leaves only once its pin has a copy. |
+
+With `ask_first = false`, a first letter can be bound before the key is found. Its note is then written again with the pin, which costs that one letter a round trip to a friend.
+The keys in the cache of 0c78beb7 are pinned at the upgrade. If that cache is lost before, no disk knows which home it was.
+
+**Two wrong guesses.** The inbox first wrote the pin after the entry. Patches take an entry to end its batch, so the first body from each name went back to its relay whole.
+And the first test passed its check of the wrong home with no pins too: the first home's friend had its card, and so proved the conflict to all.
 
 ## What a node does
 

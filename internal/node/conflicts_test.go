@@ -217,9 +217,66 @@ func TestASenderThatLosesItsDiskDoesNotTurnToTheOtherHome(t *testing.T) {
 				t.Errorf("seed %d: the other home has %d letters, and the clinic %d of its", seed, len(net.Inbox("n11")), len(net.Inbox(clinic)))
 			}
 			net.Kill("n11")
-			if net.Start("n0"); knew && !net.RunUntil(3*time.Minute, func() bool { return len(net.Inbox("n0")) == 2 }) {
+			if net.Start("n0"); !net.RunUntil(3*time.Minute, func() bool { return len(net.Inbox("n0")) == 2 }) {
 				t.Errorf("seed %d: the first home has %d letters", seed, len(net.Inbox("n0")))
 			}
 		}
 	})
+}
+
+// Nobody can tell the clinic of the conflict, since the first home goes off before the towns rejoin.
+func TestANodeThatLosesItsDiskKeepsToItsHomeThoughNobodyKnowsOfTheOther(t *testing.T) {
+	const clinic = "n5"
+	for _, c := range []struct {
+		name     string
+		from, to identity.Name
+		urgent   bool
+		options  sim.Options
+	}{
+		{name: "it had written", from: clinic, to: "n0"},
+		{name: "it had written urgently", from: clinic, to: "n0", urgent: true},
+		{name: "it had written without asking", from: clinic, to: "n0", options: sim.Options{Unasked: true}},
+		{name: "it had only read", from: "n0", to: clinic},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			for c.options.Seed = range uint64(3) {
+				net := withNamesake(t, c.options, "n0", "n11", line(12)...)
+				net.Cut("n7", "n8")
+				net.Run(2 * time.Minute)
+				first := offer(c.to, 10)
+				first.Urgent = c.urgent
+				net.Send(c.from, first)
+				net.Run(10 * time.Second)
+				net.Kill("n0")
+				for i := range 8 { // the town forgets the first home
+					net.Kill(nth(i))
+					cache, _ := net.Cache(nth(i))
+					clear(cache)
+				}
+				net.Wipe(clinic)
+				net.Restore("n7", "n8")
+				for i := 2; i < 8; i++ { // its friend has its card
+					net.Start(nth(i))
+				}
+				net.Run(time.Minute)
+				had, read := len(net.Inbox("n0")), len(net.Inbox(clinic))
+				net.Send(clinic, offer("n0", 10))
+				if c.options.Seed%2 == 1 {
+					net.Send("n11", offer(clinic, 10))
+				}
+				if net.Run(2 * time.Minute); had+read != 1 || len(net.Inbox("n11")) > 0 || len(net.Inbox(clinic)) > read {
+					t.Fatalf("seed %d: the other home has %d letters, and the clinic %d of its", c.options.Seed, len(net.Inbox("n11")), len(net.Inbox(clinic))-read)
+				}
+				if !warnedOf(net, "n0", clinic) {
+					t.Errorf("seed %d: the clinic is not warned", c.options.Seed)
+				}
+				net.Kill("n11")
+				net.Start("n1")
+				if net.Start("n0"); !net.RunUntil(3*time.Minute, func() bool { return len(net.Inbox("n0")) == had+1 }) {
+					t.Errorf("seed %d: the first home gets no mail", c.options.Seed)
+				}
+			}
+		})
+	}
 }

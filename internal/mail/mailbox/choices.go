@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mesh/post"
 	"harborline.example/voltmesh/internal/state"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // choiceTable has a [post.Choice] under each name. A row stays once a notice has settled it, and then changes nothing.
@@ -15,14 +17,31 @@ var choiceTable = &state.Table{ID: state.KeyChoices, Class: state.Reserved, NoTe
 // TakesMail implements [post.ClosingUser].
 func (b *Box) TakesMail(now time.Duration) bool { return b.inbox != nil && b.hasNotices(now) }
 
+// Pinned implements [post.PinningUser].
+func (b *Box) Pinned(id wire.ID) (post.KeyHint, bool) {
+	if b.outbox == nil {
+		return 0, false
+	}
+	return b.outbox.Pins.Of(id)
+}
+
 // restoreChoices must come before any letter is sent or taken.
-func (b *Box) restoreChoices() {
+func (b *Box) restoreChoices(now time.Duration) {
 	if b.choices == nil {
 		return
 	}
 	for row, err := range b.state.Scan(state.Key{Table: choiceTable}, "") {
-		if c, damage := post.ParseChoice(row.Value); err == nil && damage == nil && b.choices.Restore(c) {
-			b.dropEarly(c.Conflict.Name())
+		if c, damage := post.ParseChoice(row.Value); err == nil && damage == nil {
+			b.choices.Restore(c)
+		}
+	}
+	doubted, inherited := b.choices.ApplyPins()
+	for _, name := range doubted {
+		b.dropEarly(name)
+	}
+	for _, name := range inherited {
+		if b.outbox.Pins.Lacks(name) && b.log.Room(maillog.Ordinary, 0) {
+			b.outbox.Pins.Write(now, name)
 		}
 	}
 	b.notedChoices = 0

@@ -65,7 +65,7 @@ func (s *Service) loadPeers() {
 			copy(c.Keys.Exchange[:], in.Take(len(c.Keys.Exchange)))
 		}
 		p := newPeer(c.Name)
-		p.Certificate, p.used = c, !whole || in.Byte() != 0
+		p.Certificate, p.used, p.inherited = c, !whole || in.Byte() != 0, !whole
 		p.address.Anchors, p.era, p.cached = relay.ReadAnchors(in), in.Uvarint(), true
 		if in.Err() == nil && s.self.Notices.Of(p.Name) == nil { // else the file may be older than the notice
 			s.peers.put(p)

@@ -21,8 +21,11 @@ type ChoiceOffice interface {
 	// ChoiceChanges rises whenever Choices may give another result.
 	ChoiceChanges() int
 	Choices() []Choice
-	// Restore reports whether the node had been using other keys for the name.
-	Restore(Choice) (strayed bool)
+	Restore(Choice)
+	// ApplyPins follows the last Restore. It returns the names whose datagrams so far may be another home's, and those whose
+	// keys an earlier release has used.
+	ApplyPins() (doubted, inherited []identity.Name)
+	KeyOf(identity.Name) (_ KeyHint, known bool)
 	Disputed(identity.Name) bool
 }
 
@@ -58,7 +61,7 @@ func (s *Service) ChoiceChanges() int {
 
 // Choices implements [ChoiceOffice].
 func (s *Service) Choices() (all []Choice) {
-	for _, name := range s.Conflicts() {
+	for _, name := range s.proven() {
 		var c Choice
 		c.Conflict, _ = s.self.Notices.Conflict(name.ID())
 		if p := s.known(name.ID()); p != nil {
@@ -70,19 +73,23 @@ func (s *Service) Choices() (all []Choice) {
 }
 
 // Restore implements [ChoiceOffice]. A friend's card still comes first, as it does before the cache.
-func (s *Service) Restore(c Choice) (strayed bool) {
+func (s *Service) Restore(c Choice) {
 	name := c.Conflict.Name()
 	if s.relay.ReportConflict(c.Conflict); !s.inConflict(name.ID()) { // a notice has settled it
-		return false
+		return
 	}
-	p := s.known(name.ID())
-	if p != nil && c.Used != nil && p.Keys.Exchange == c.Used.Keys.Exchange {
-		return false
+	if p := s.known(name.ID()); p != nil && c.Used != nil && p.Keys.Exchange == c.Used.Keys.Exchange {
+		return
 	}
 	if s.Forget(name); c.Used != nil {
-		chosen := newPeer(name)
-		chosen.Certificate, chosen.used, chosen.cached = *c.Used, true, true
-		s.peers.put(chosen)
+		s.choose(*c.Used)
 	}
-	return p != nil
+}
+
+// choose makes one side of a conflict the peer of its name.
+func (s *Service) choose(c identity.Certificate) *peer {
+	p := newPeer(c.Name)
+	p.Certificate, p.used, p.cached = c, true, true
+	s.peers.put(p)
+	return p
 }

@@ -29,9 +29,12 @@ func (s *Service) meet(c identity.Certificate) *peer {
 	if p := s.known(id); p != nil && p.Name == c.Name {
 		s.compare(p, c)
 	}
+	if rival, met := s.peers.rivals[c.Name]; met && rival.Keys.Exchange != c.Keys.Exchange {
+		s.relay.ReportConflict(identity.Conflict{rival, c})
+	}
 	p := s.known(id)
 	switch {
-	case s.inConflict(id):
+	case s.inConflict(id), s.breaksPin(&c):
 		return p
 	case p == nil || p.Name != c.Name:
 		p = newPeer(c.Name)
@@ -72,11 +75,13 @@ func (s *Service) refuses(name identity.Name) bool {
 
 // Disputed reports whether two keys hold a name, and this node uses neither.
 func (s *Service) Disputed(name identity.Name) bool {
-	return s.inConflict(name.ID()) && s.known(name.ID()) == nil
+	return (s.inConflict(name.ID()) || s.hasRival(name)) && s.known(name.ID()) == nil
 }
 
 // Conflicts returns the names with two keys that concern this node: its own, its correspondents', and those that it has refused.
-func (s *Service) Conflicts() (names []identity.Name) {
+func (s *Service) Conflicts() []identity.Name { return append(s.proven(), s.unproven()...) }
+
+func (s *Service) proven() (names []identity.Name) {
 	for _, c := range s.self.Notices.Conflicts(0) {
 		if name := c.Name(); s.refused[name] || !s.Disputed(name) {
 			names = append(names, name)

@@ -58,4 +58,7 @@ func TestTheCacheOfTheLastReleaseStillLoads(t *testing.T) {
 	if again.take(home.seal(again, "hello", false)); len(again.got) != 1 {
 		t.Error("a datagram with no certificate stayed shut")
 	}
+	if _, inherited := again.ApplyPins(); len(inherited) != 1 || inherited[0] != "home" {
+		t.Errorf("mail is told to pin %v", inherited)
+	}
 }
