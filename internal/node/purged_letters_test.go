@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/node"
 )
 
 // An erasure takes the bodies of settled letters off the disk. Every copy of the outcome is then lost, but not the letter.
 func TestAPurgedLetterWhoseOutcomeIsLostDoesNotFailBeforeItsDeadline(t *testing.T) {
-	knownissue.Expect(t, "A delivered message can be unconfirmed before its deadline")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.Kill("clinic")
 	ids := w.write(0, "m1")
@@ -30,7 +28,7 @@ func TestAPurgedLetterWhoseOutcomeIsLostDoesNotFailBeforeItsDeadline(t *testing.
 	w.each(w.Start, "home", "h1")
 	w.opens("home")
 	w.Run(time.Second)
-	if state := w.state(ids[0]); state != "pending" {
+	if state := w.state(ids[0]); state != "delivered" {
 		t.Error("it is", state)
 	}
 }

@@ -10,7 +10,20 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// Blank implements [maillog.Blanker]. A letter with no body lapses if its outcome is lost, so that needs a copy first.
+// purgedVerdicts are those that a blanked letter keeps, in case every copy of its outcome is lost. It could not be sent again.
+var purgedVerdicts = [...]letter.Verdict{letter.Taken, letter.Refused, refusedForNobody, letter.Unknown}
+
+// encodeSettled leaves out the deadline, so it is shorter than the letter even if that has a body of one byte.
+func (l *letterRecord) encodeSettled(verdict letter.Verdict) []byte {
+	b := []byte{kindLetter, lapsedFlag | wire.Bit(l.bound, boundFlag) | wire.Bit(l.asksFirst, asksFirstFlag)}
+	if !l.place.None() {
+		b = l.place.Append(append(b, hasPlace), none)
+	}
+	b = append(b, hasOutcome+byte(slices.Index(purgedVerdicts[:], verdict)))
+	return wire.AppendMillis(wire.AppendMoment(l.era.Append(l.tag.Append(wire.AppendBytes(b, l.to))), l.accepted), 0)
+}
+
+// Blank implements [maillog.Blanker]. A letter with no body lapses unless its outcome is known, so that needs a copy first.
 // One that is merely gone keeps its body, since it may be the twin of a pending one, which would lapse with it.
 func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
 	if record.Data[0] != kindLetter {
@@ -29,6 +42,8 @@ func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
 		return maillog.LiveText, nil
 	case !o.log.Copier.Copied(o.ledger.finals.Shared(i).home):
 		return maillog.DyingText, nil
+	case slices.Contains(purgedVerdicts[:], o.ledger.finals.Shared(i).verdict):
+		return maillog.DeadText, l.encodeSettled(o.ledger.finals.Shared(i).verdict)
 	}
 	r := wire.NewReader(record.Data[2 : len(record.Data)-len(l.body)])
 	if r.Skip(hasTrailer) {

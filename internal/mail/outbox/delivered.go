@@ -11,15 +11,23 @@ import (
 // A friend that holds a letter may have room only for the mark of its outcome. One lost disk would then take back a final state,
 // so that mark names the letter.
 
-// recallDeliveries settles such letters again, as the outbox opens.
-func (o *Outbox) recallDeliveries(now time.Duration) {
-	for _, s := range o.log.Copier.Settled() {
-		if m, verdict := o.byNumber[s.Number], letter.Verdict(s.Verdict); m.Unsettled() && !(m.stopped && verdict == letter.Taken) {
+// recallDeliveries settles such letters again as the outbox opens, and those whose blanked record has their outcome.
+func (o *Outbox) recallDeliveries(now time.Duration, all []*message) {
+	recall := func(m *message, verdict letter.Verdict) {
+		if m.Unsettled() && !(m.stopped && verdict == letter.Taken) {
 			if o.settle(now, m, verdict); m.lapse == nil { // one that has lapsed is in the other heap
 				o.deadlines.Set(m, wire.Never) // or it could be listed as unconfirmed
 			}
 			m.recalled = true
 		}
+	}
+	for _, m := range all {
+		if m.Unsettled() && m.purgedAs != 0 {
+			recall(m, m.purgedAs)
+		}
+	}
+	for _, s := range o.log.Copier.Settled() {
+		recall(o.byNumber[s.Number], letter.Verdict(s.Verdict))
 	}
 	for _, m := range o.settling {
 		o.nameInMarks(m.number, m.verdict)
