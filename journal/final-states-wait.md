@@ -39,3 +39,6 @@ Neither says anything false. Both are known issues, and the judge still calls th
 | Leave further verdicts at the destination | The first burst is written before the friend's lack of room is known. A friend that is full of these letters is never freed. |
 | Show further outcomes only once they have a copy | Each row needs a stored bit, and one such outcome holds up the whole list for as long as the friend is full. |
 | After the loss, answer 503 for every letter in the span of the unnamed ones | The likeliest. It needs a record of that doubt, and a list of outcomes that leaves their deadlines out. Letters that are truly pending would miss the promise on deadlines. |
+
+A second look built nothing either. It found why the two waits above cannot simply be joined. Outcomes are filed in order, and those that wait count against the outbox's limit. So one unnamed outcome behind a full friend would in the end stop the node's own mail.
+A wait must therefore keep such a letter unsettled. Its verdict could first be a note, as a refusal is, with the outcome written only once that note is named by a mark or has a copy. That needs a rule in the model, and costs each burst of over 64 outcomes a further round trip to a friend, which was not measured.
