@@ -136,6 +136,38 @@ func TestAReaderThatIsAddedAgainOnAnImageOutlastsTheRemovalThatThisLacks(t *test
 	}
 }
 
+// The image is of a running node. That boot has ended before any on the image begins, so all that it wrote is earlier.
+// One that began after the image was made could have run later, on a second disk.
+func TestARemovalOnAnImageCoversTheRestOfTheImagesBoot(t *testing.T) {
+	t.Parallel()
+	for _, sameBoot := range []bool{true, false} {
+		w, ana := twoTowns(t, 1, 1, 100_000), mail.Person{Name: "ana", Tray: 0xab}
+		w.adds(ana, nil)
+		w.Run(time.Minute)
+		if w.Snapshot("clinic"); !sameBoot {
+			w.lose("clinic")
+		}
+		w.become(resumption, "delivered", w.accept(forPerson("ana", "m1", 0)).ID)
+		w.Cut("clinic", "c1")
+		w.IgnoreOutcomes("clinic")
+		w.lose("clinic", w.RollbackImage)
+		w.lose("clinic")
+		w.finish(func(n *node.Node, now time.Duration, done func(error)) { n.People().Remove(now, ana, nil, done) })
+		w.lose("clinic")
+		w.Restore("clinic", "c1")
+		for range 2 {
+			w.Run(2 * time.Minute)
+			w.Do("clinic", func(n *node.Node, now time.Duration) {
+				if all, err := n.People().All(now); err != nil || (len(all) == 0) != sameBoot || n.Tray(ana.Tray).Empty() != sameBoot {
+					t.Errorf("same boot %v: it lists %v; %v", sameBoot, all, err)
+				}
+			})
+			w.trims("clinic")
+			w.lose("clinic", w.Wipe)
+		}
+	}
+}
+
 func TestReadersOfFormat5KeepTheirPlaces(t *testing.T) {
 	t.Parallel()
 	w, ana := twoTowns(t, 1, 2, 100_000), mail.Person{Name: "ana", Tray: 0xab}

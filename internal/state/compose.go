@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -31,25 +32,36 @@ func (x *index) composeDeletion(r Range, head mark.Mark) *deletion {
 	return d
 }
 
-// nameBoots adds those without which a deletion of this boot would miss some record that the log has. It reports whether there were any.
-func (x *index) nameBoots(d *deletion) (added bool) {
-	before := len(d.boots)
+// nameBoots adds those without which a deletion of this boot would miss some record that the log has.
+func (x *index) nameBoots(d *deletion) {
 	for _, m := range x.latest {
 		if !precedes(x.history, m, &d.stamp) {
 			d.addBoot(m)
 		}
 	}
-	return len(d.boots) > before
 }
 
-// extensions returns further records for this boot's deletions, if other boots have turned up that have no order with them.
-// A node runs only one boot at a time, so those are older, and only this boot can tell.
-func (x *index) extensions(boot uint32) (all []*deletion) {
+// extensions returns further records for deletions, if boots have turned up that have no order with them and are older.
+// A node runs only one boot at a time. So all others are older than this boot, and each is older than those that went on
+// from an image of its disk. Only this boot can tell the first, and a trim takes the signs of the second.
+func (x *index) extensions(boot uint32, lineage past.Lineage) (all []*deletion) {
+	ends, imaged := map[uint32]mark.Mark{}, map[mark.Mark][]uint32{}
+	for _, m := range x.latest {
+		ends[m.Boot] = mark.Max(ends[m.Boot], m)
+	}
 	for t := range x.tombstones.all.Scan {
-		if d := t.deletion; d.at.Boot == boot {
-			if d.boots = slices.Clip(d.boots); x.nameBoots(&d) {
-				all = append(all, &d)
-			}
+		d, start := t.deletion, startOf(t.at)
+		if d.boots = slices.Clip(d.boots); d.at.Boot == boot {
+			x.nameBoots(&d)
+		}
+		if _, known := imaged[start]; !known {
+			imaged[start] = lineage.Imaged(start, ends)
+		}
+		for _, older := range imaged[start] {
+			d.addBoot(mark.Mark{Boot: older})
+		}
+		if len(d.boots) > len(t.boots) {
+			all = append(all, &d)
 		}
 	}
 	return all

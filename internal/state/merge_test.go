@@ -118,7 +118,7 @@ func (l *life) open() {
 	for _, t := range l.x.terms {
 		l.heard[t] = true
 	}
-	for _, d := range l.x.extensions(l.head.Boot) {
+	for _, d := range l.x.extensions(l.head.Boot, nil) {
 		first := l.events[slices.IndexFunc(l.events, func(e *event) bool { return e.Mark == d.at })]
 		l.log(&event{span: &d.span, step: first.step, heard: first.heard, saw: l.visible(d.span, first.step)}, d)
 	}
