@@ -253,6 +253,18 @@ Only those had the receipt and the entry, so every disk that is left is the same
 
 **Side.** `unknown`, which the promises allow. The judge knows no such cause and was not changed, so it calls about one in 2,000 seeds aimed at couriers a wrong answer.
 
+### A removal that knew too little
+
+A second reader (a model) refuted the commonest case, and failed to refute the rest.
+
+**Histories.** A boot writes a row, the machine is put back to an image, and a later boot deletes that row's range and restarts. Or two disks take turns, and the row is written on the other one after the deletion.
+
+**Refuted** if the image is of a running node, and that same boot wrote the row. It had ended before any boot on the image began, so the second history is impossible. The log records each boot's parent, and the opening after the catch-up now writes the deletion again with that boot. `TestARemovalOnAnImageCoversTheRestOfTheImagesBoot` plays both cases. This needs the records of those boots' starts, which the same loss can take.
+
+**It stands** if the row's boot began after the image was made, or in a term of which no friend had heard. Each disk and friend then has the same in both histories, and only the time of day differs.
+
+**Side.** Mail and readers are kept, and grants end.
+
 ## Three that were not won back
 
 | Case | Histories | Looked at, and not built |

@@ -30,7 +30,8 @@ Each record says its own class and bias, so the log replays, trims and purges wi
 
 Within a term, places give the order, except across a fork. The log calls the disk's own branch the later one, but two disks that take turns refute that, so the tables take a fork as having no order.
 That alone would bring back lines that were erased on an image. One more fact closes most of that: a node runs one boot at a time, so whatever turns up during the deleting boot is older. The deletion is then written again with those boots.
-What is left needs an image, a deletion on it, and a restart before the friends are heard. Rows that only the lost branch had are then kept. The node cannot tell this from two disks in turn, and there the deletion would take later mail.
+A second reader added that the boot of which an image was made is older than all that run on that image, which any later boot can tell.
+What is left needs an image, a deletion on it, and a restart before the friends are heard. Rows that only a later boot of the lost branch had are then kept. The node cannot tell this from two disks in turn, and there the deletion would take later mail.
 
 ## Why tombstones stay bounded
 
@@ -94,6 +95,7 @@ The three planted faults still go unseen in 300 seeds: a trim that forgets tombs
 On slow links it writes only short values, because the judge of mail's delays does not know of that load. So the search hardly draws staging, which has a test of its own.
 
 The judge allows three things. A node on an image is not judged until it catches up. A value that has been deleted binds no longer, though the deletion is lost. And it has the rule for a deletion and a call with no order, if the node restarted in between.
+A second reader narrowed the third to boots that began after the image was made. The other two are right, and a little wide. If a catch-up ends before the program's first look on an image, the node is not judged again until the last look. And the second also excuses tables that are never purged.
 
 Of seeds 20,000 to 23,999, 14 failed (simulated). Two are the open loss below. The other twelve are verdicts on mail: seven late, three that never settle, and two that are `unconfirmed` long before their deadline, after a damaged disk at one end and a lost one at the other. Those are not traced.
 
