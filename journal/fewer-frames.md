@@ -115,5 +115,7 @@ A hamlet's text is three frames of 57, the body, four tags and counts of 18, abo
 
 ## Wrong guesses
 
-- Bundles of 500 bytes on a hamlet's radio were expected to save frames by themselves. They saved 1 byte a text, since packets seldom wait together at half load.
+- Bundles of 500 bytes on a hamlet's radio were expected to save frames by themselves. They saved 1 byte a text, since packets seldom wait together at half load. They stay, since a receipt cannot ride without them.
+  They make seed 47100195 of the search late. Without them its letter of 64 kB ends 0.2 s before a cut, after which its destination goes back to an old disk, and the letter must start again.
+  Long bundles only while a receipt waits passed that seed with the same 0.2 s, and cost a hamlet nothing. But one seed of `TestTwoLargeTownsFindEachOtherThroughAHamlet` then failed, which was not traced, so that was not kept.
 - The link's wait for company seemed too short. The fault was that a frame counted as full at 90 bytes for each packet, which none of them takes.
