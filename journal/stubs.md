@@ -36,9 +36,46 @@ To keep that field regional, an exit would have to list the hamlet's names on it
 
 **Older nodes.** A mark that spreads from each old node through the whole network would let one straggler undo every stub, and would count to infinity when that one left. A flag that climbs the exit's own field has neither fault.
 
+## Figures
+
+`radio hamlets --seconds 150`, with `--load 0.1` at 4,000 nodes and 0.05 at 500. None of these seeds was tuned to.
+
+| | p99, s | After a minute | Control: first minute; later, % | Late | Mail with no radio: p99, ms |
+|---|---|---|---|---|---|
+| 4,000 nodes, before (seed 1) | 100 | 40 | 36; 34 | 1,199 | 500 |
+| 4,000 nodes | 13.1 | 5.1 | 3.1; 2.5 | 0 | 447 |
+| A town behind two radios, 1,000 nodes, load 0.02 | 6.4 | 4.1 | 3.5; 1.5 | 0 | 360 |
+| Radios in series, 500 nodes | 11.1 | 7.3 | 5.9; 3.8 | 0 | 330 |
+| Four groups, 500 nodes, two seeds | 10 and 12 | 4.9 and 5.0 | 4; 4 | 0 | 397 |
+| Half duplex, `--ideal`, 500 nodes | 34 | 34 | 2.9; 3.3 | 6 | 398 |
+| Half duplex, 500 nodes | 133, and 120 of 530 refused | 102 | 4.6; 2.9 | 314 | 289 |
+| 250 **real processes**, 12 texts a minute | 9.1 | 3.3 | 2.9; 1.2 | 0 | 254 |
+| The same, with 45 on 0c78beb7: some in one hamlet, and some on the mainland | 13.2 | 7.7 | 21; 11 | 0 | 243 |
+
+Mail itself fills the half-duplex radio. One run of 1,000 nodes with four groups had 7 late or refused letters, in a hamlet that stayed overloaded after the cut. 40,000 nodes were not simulated.
+A storm and a hurricane of 300 nodes with no thin link gave the same reports, byte for byte, before and after.
+
+Each row below leaves out one part. They pool six seeds of 500 nodes and 90 s, with 1,527 texts that crossed. A second of p99 is noise.
+
+| Without | p99, s | Over 15 s | Late or refused |
+|---|---|---|---|
+| Nothing | 13.1 | 9 | 0 |
+| Everything | 30.2 | 221 | 48 |
+| Short parcels | 17.8 | 25 | 0 |
+| A fresh allowance for the first offer across a gate | 16.1 | 20 | 9 |
+| Answers from the book of before the cut | 15.7 | 27 | 0 |
+| The queue's moving clock | 14.2 | 14 | 0 |
+| Forwarding by former anchors | 14.0 | 11 | 0 |
+| Dropping repeats at the gate | 12.7 | 6 | 0 |
+| Dropping hellos and tethers at the gate | 12.6 | 6 | 0 |
+
+The last two gain nothing here. Dropping repeats gave 13.8 s against 16.8 on other seeds, before the later fixes. Both should go unless they help a half-duplex radio, which was not measured.
+Hamlets in so small a network mostly have landmarks already, so forwarding matters less than it would at 40,000 nodes (reasoned).
+
 ## What failed, and wrong guesses
 
 - **The first version was no better than none** (p99 30 s against 23). A home's look-up turned from one of the hamlet's landmarks to the next, each asked across, and each repeated after a second. Look-ups took 13 kB of the first minute.
+- **Having the exit introduce the sender** was to save a first letter one round trip. It changed no figure in any run, so it seems never to have been used, and was removed. It is in the commit "Keep a coast's fields and directory off a hamlet's radio".
 - **A default route for any landmark's ID** flushed every stranded hello and tether across the radio, and they queued for 25 s. Only an address with anchors now follows an exit.
 - **An exit's field came back 3 to 4 s after the last echo,** since it needed a new epoch from a network that took its landmarks to be dying. The first offer across a gate now renews the allowance by itself.
 - **Dropping repeats at the gate made one letter a minute late.** The check that goes with a repeat got through, so the sender took the gate for a relay that swallows bodies, and went round it for ever. The two now share one fate.
