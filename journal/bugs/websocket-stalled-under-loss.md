@@ -8,6 +8,11 @@
 - **Test:** `TestBothEndsKeepTheirResendsFromBackingOff`.
 - **Not covered:** the bound needs Linux 6.15. Older kernels get only `TCP_THIN_LINEAR_TIMEOUTS`. Other systems, and a proxy's own connections, back off as before.
 
+## With no proxy it is rare, but open
+
+Two runs had been too few. Of 24 runs at 40% on a busy machine, 4 had a text over 30 s at 0c78beb7 (worst 42 s), and 1 after the fixes that followed it (37 s). So the plain script is an expected failure too.
+The kernel takes no bound under a second, and one lost segment holds up all later ones.
+
 ## Behind a proxy (open)
 
 `FAULT_CASE=proxy` shows that, and is expected to fail. Texts over 30 s, of 80, on real processes:
