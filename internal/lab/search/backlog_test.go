@@ -64,21 +64,24 @@ func drainRates(h *history.History, repair time.Duration) []float64 {
 
 // With headers, a body's copies take 2.5 times its size on a name's links, or 1.25 times if it has one friend.
 // Senders can get even shares by luck, so the case that compares near and far ones is played more than once.
+// On slow links a share is only about 35 letters, and 3 dice in 100 make two shares uneven, as they did at 0c78beb7.
 func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 	long.Test(t)
 	for name, c := range map[string]struct {
 		s       *scenario.Scenario
 		senders int
 		ceiling float64
-		seeds   []uint64
+		seeds   uint64
+		uneven  int // how many of those may give one sender under 0.7 of another's rate
 	}{
-		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000, []uint64{1}},
-		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600, []uint64{1, 2, 3}},
-		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400, []uint64{1, 2, 3, 10}},
+		"one fast path":        {backlogGrid(6, 1, 20_000, 0, []int{5}, 11_000), 1, 16_000, 1, 0},
+		"near and far senders": {backlogGrid(5, 5, 1000, 6, []int{13, 21, 24}, 1600), 3, 1600, 3, 0},
+		"slow links":           {backlogGrid(5, 5, 250, 6, []int{16, 18}, 400), 2, 400, 16, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, seed := range c.seeds {
+			var uneven []string
+			for seed := uint64(1); seed <= c.seeds; seed++ {
 				h, err := sim.Run(c.s, sim.Options{Seed: seed, Workers: 1})
 				if err != nil {
 					t.Fatal(err)
@@ -90,9 +93,15 @@ func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 				for _, rate := range rates {
 					sum += rate
 				}
-				if len(rates) != c.senders || sum < 0.68*c.ceiling || rates[0] < 0.7*rates[len(rates)-1] {
-					t.Errorf("seed %d: the senders got %.0f kbit/s, of %.0f in all", seed, rates, c.ceiling)
+				got := fmt.Sprintf("seed %d: the senders got %.0f kbit/s, of %.0f in all", seed, rates, c.ceiling)
+				if len(rates) != c.senders || sum < 0.68*c.ceiling || rates[0] < 0.5*rates[len(rates)-1] {
+					t.Error(got)
+				} else if rates[0] < 0.7*rates[len(rates)-1] {
+					uneven = append(uneven, got)
 				}
+			}
+			if len(uneven) > c.uneven {
+				t.Errorf("%q", uneven)
 			}
 		})
 	}

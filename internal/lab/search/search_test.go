@@ -120,7 +120,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(bug, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				if r := networkTrial(seed).Run(); fails(r) && !onlySlow(r, slowNetworkSeeds) {
+				if r := networkTrial(seed).Run(); fails(r) && !onlySlow(r, slices.Concat(slowNetworkSeeds, slowWithSomeDice)) {
 					t.Error(r)
 				}
 			})
@@ -133,16 +133,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestALinkThatCopiesFillIsMostlyOnTime(t *testing.T) {
 	long.Test(t)
 	const dice = 32
-	late := 0
-	for d := range uint64(dice) {
-		trial := networkTrial(228132)
-		trial.Seed += d << 40
-		if r := trial.Run(); fails(r) {
-			if late++; r.Problems[0].Harm != report.Slow {
-				t.Error(r)
-			}
-		}
-	}
+	late := lateDice(t, networkTrial(228132), dice)
 	if late > dice/2 {
 		t.Errorf("%d of %d dice are late", late, dice)
 	}
@@ -152,6 +143,16 @@ func TestALinkThatCopiesFillIsMostlyOnTime(t *testing.T) {
 			t.Errorf("%d of %d dice are late", late, dice)
 		}
 	})
+}
+
+// A damaged node fetches 135 kB over 64 kbit/s with 14% loss, which takes most of the 30 s. One die in forty is a second or two late.
+func TestACatchUpOverALossyLinkIsMostlyOnTime(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	const dice = 32
+	if late := lateDice(t, networkTrial(8113), dice); late > dice/8 {
+		t.Errorf("%d of %d dice are late", late, dice)
+	}
 }
 
 // A link loses nine packets in ten, and is given up after 6 s. The look-up, the question and the letter then go the other
