@@ -1,7 +1,6 @@
 package bulletin
 
 import (
-	"maps"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -18,6 +17,7 @@ type arrival struct {
 	until   time.Duration // or 0 before the first
 	lists   map[wire.ID]bool
 	numbers map[numbered]slots // the friends that named each
+	ended   map[numbered]bool  // were among those, and are not in force. One may still withdraw a bulletin that the board shows.
 }
 
 type numbered struct {
@@ -28,12 +28,12 @@ type numbered struct {
 // beginArrival is called as each friend is heard. A board that had bulletins before the first has not lost its file.
 func (b *Board) beginArrival(now time.Duration) {
 	if b.arrival.until == 0 {
-		b.arrival = arrival{lost: b.Blank(), until: now + longestArrival, lists: map[wire.ID]bool{}, numbers: map[numbered]slots{}}
+		b.arrival = arrival{lost: b.Blank(), until: now + longestArrival, lists: map[wire.ID]bool{}, numbers: map[numbered]slots{}, ended: map[numbered]bool{}}
 	}
 }
 
 func (a *arrival) hasPlace(now time.Duration) bool {
-	return now < a.until && len(a.lists)+len(a.numbers) < mostMarks
+	return now < a.until && len(a.lists)+len(a.numbers)+len(a.ended) < mostMarks
 }
 
 func (a *arrival) await(slot int, n numbered) {
@@ -44,9 +44,14 @@ func (a *arrival) await(slot int, n numbered) {
 
 // came also ends the wait for the sender's earlier bulletins that this friend named. It gives those in force in order, so they have ended.
 func (a *arrival) came(slot int, n numbered) {
-	maps.DeleteFunc(a.numbers, func(m numbered, friends slots) bool {
-		return m == n || m.sender == n.sender && m.number < n.number && friends.has(slot)
-	})
+	delete(a.numbers, n)
+	delete(a.ended, n)
+	for m, friends := range a.numbers {
+		if m.sender == n.sender && m.number < n.number && friends.has(slot) {
+			delete(a.numbers, m)
+			a.ended[m] = true
+		}
+	}
 }
 
 // Arriving reports whether friends are still giving a new board their bulletins.
@@ -58,5 +63,6 @@ func (a *arrival) awaited(now time.Duration) bool {
 
 // Unchecked reports whether the board has senders, and no friend has yet brought it up to date.
 func (b *Board) Unchecked(now time.Duration) bool {
-	return len(b.senders) > 0 && (b.arrival.until == 0 || b.arrival.awaited(now))
+	a := &b.arrival
+	return len(b.senders) > 0 && (a.until == 0 || a.awaited(now) || now < a.until && len(a.ended) > 0)
 }

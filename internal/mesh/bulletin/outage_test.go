@@ -74,20 +74,27 @@ func TestASendersWrongClockNeitherRevivesNorEndsABulletinElsewhere(t *testing.T)
 }
 
 func TestABoardFromAnOutdatedFileIsUncheckedUntilItIsUpToDate(t *testing.T) {
-	sender, home := office(t, "office"), board("home")
-	id := send(t, sender, 0, hour("stay"))
-	home.Load(0, noon, sender.Save(0, noon))
-	send(t, sender, 0, hour("leave"))
-	if err := sender.Withdraw(0, noon, id); err != nil {
-		t.Fatal(err)
-	}
-	for i := 0; home.Unchecked(0); i++ {
-		if pass(t, 0, sender, 0, home, 0); i > 20 {
-			t.Fatal("it stays unchecked")
+	for _, withdrawnFirst := range []bool{false, true} {
+		sender, home := office(t, "office"), board("home")
+		id := send(t, sender, 0, hour("stay"))
+		home.Load(0, noon, sender.Save(0, noon))
+		if !withdrawnFirst {
+			send(t, sender, 0, hour("leave"))
 		}
-		pass(t, 0, home, 0, sender, 0)
+		if err := sender.Withdraw(0, noon, id); err != nil {
+			t.Fatal(err)
+		}
+		if withdrawnFirst {
+			send(t, sender, 0, hour("leave"))
+		}
+		for i := 0; home.Unchecked(0); i++ {
+			if pass(t, 0, sender, 0, home, 0); i > 20 {
+				t.Fatal("it stays unchecked")
+			}
+			pass(t, 0, home, 0, sender, 0)
+		}
+		expect(t, home, 0, "leave")
 	}
-	expect(t, home, 0, "leave")
 }
 
 func TestASendersStoppedClockFalsifiesNoAgeElsewhere(t *testing.T) {
