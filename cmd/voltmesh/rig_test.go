@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -201,9 +202,12 @@ func (m *member) edit(file, old, new string) {
 	check(m.t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(old), []byte(new)), 0o600))
 }
 
+// leastAge is shown for mail from before a lost disk or a crash that no friend has timed yet, however young it is.
+var leastAge = regexp.MustCompile(`(?m)^\[at least [^],]* ago\] `)
+
 func (m *member) expectInbox(lines ...string) {
 	m.t.Helper()
-	if got, want := m.do("inbox"), strings.Join(lines, "\n"); got != want {
+	if got, want := leastAge.ReplaceAllString(m.do("inbox"), ""), strings.Join(lines, "\n"); got != want {
 		m.t.Errorf("the inbox of %s holds:\n%.2000s\nwant:\n%.2000s", m.name, got, want)
 	}
 }
