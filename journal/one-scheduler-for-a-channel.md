@@ -140,3 +140,16 @@ Seeds 11 to 13, with copies kept at the correspondent too. Two storms of 300 nod
 - A whole start of eight friends is still about 100 kB. If all eight write at once in its first minute, their texts take 1 to 5 minutes on the default channel.
 - In a ring of eight, a first text across four hops takes 2 to 7 minutes, mostly for the directory.
 - Radio bridges that carry UDP are not overheard, so they get only what a narrow uplink does.
+
+## Marks, and an old image
+
+A friend exposes an old image only if it has heard how far the log had come. To spare the channel, those marks first waited two minutes for each friend, in place of one minute in all. A second reading showed the price.
+One of six friends on an ideal channel of 9.6 kbit/s reads a letter, and is put back three minutes later. The first column counts the seeds, of 8, in which a reader with no cursor gets that letter again. The others are of eight friends at 5.5 kbit/s. All is simulated.
+
+| Marks wait | Repeats | Texts a minute with one under way: ideal; with collisions | Control traffic at 5.5 texts a minute, ideal |
+|---|---|---|---|
+| Two minutes for each friend | 6 | 18.6; 8.5 | 2% |
+| One minute | 0 | 14.8; 5.3 | 13 to 16% |
+| **That long only while the node keeps writing** | 0 | 18.6; 8.8 | 8 to 10% |
+
+**Open.** With four of the five friends off, 7 of 8 seeds still repeat, where 0c78beb7 had none. The likely cause is that the node opens 10 s after its start, while its dials take turns. A node that is busy until it goes off also leaves its marks late.
