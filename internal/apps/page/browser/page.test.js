@@ -184,6 +184,23 @@ test("the split adds up", async () => {
   await see(laptop, "#route-note", "No way to farm-3");
 });
 
+test("a slow first look at the card does not wipe what a later press has said", async () => {
+  const shelter = await open("shelter-4", phone);
+  /** @type {import("playwright-core").Route} */
+  const held = await new Promise((hold, fail) => {
+    routeOnce(shelter, "**/code", async (route) => hold(route))
+      .then(() => goTo(shelter, "Friends"))
+      .catch(fail);
+  });
+  await shelter.getByRole("button", { name: "Copy card" }).click();
+  await see(shelter, "#give output", "Copied");
+  await held.fulfill({ response: await held.fetch() });
+  await shelter.locator("#card-code img:visible").waitFor();
+  await inspect(shelter, "phone-card");
+  assert.equal(await shelter.locator("#give output").textContent(), "Copied.");
+  await shelter.context().close();
+});
+
 test("two nodes become friends by their pages", async () => {
   const shelter = await open("shelter-4", phone);
   await see(shelter, "#warnings", "no friends yet");

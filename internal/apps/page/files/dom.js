@@ -71,19 +71,25 @@ export function onSubmit(id, action) {
   });
 }
 
+/** @type {Map<string, () => unknown>} by form, the action that began last */
+const latest = new Map();
+
 /**
  * Runs an action, and shows the text that it returns or the error that it throws in a form's output.
+ * An action with nothing to say clears the output, unless a later one has begun there.
  * @param {string} id
  * @param {() => unknown} action
  */
 export async function attempt(id, action) {
   let [tone, text] = ["good", ""];
+  latest.set(id, action);
   try {
     const result = await action();
     if (typeof result === "string") text = result;
   } catch (error) {
     [tone, text] = ["bad", explain(error)];
   }
+  if (!text && latest.get(id) !== action) return;
   for (const output of part(id).querySelectorAll("output")) {
     output.className = `result ${tone}`;
     output.value = text;
