@@ -35,7 +35,7 @@ People, couriers, forwarding and radios then took it past that. With no inlining
 
 ## Not tried
 
-A real router, `opkg` and `procd`. Debian has neither program, so the package's scripts follow OpenWrt's source and manual. There is no package for releases that use `apk`.
+A real router, `opkg` and `procd`. Debian has neither program, so the package's scripts follow OpenWrt's source and manual.
 
 ## The bug fixes outgrew the check
 
@@ -52,3 +52,16 @@ The fixes after 0c78beb7 and the state store took the MIPS program from 16.97 to
 | **Limit the size after compressing each page, to 6.6 MB** | The 17.55 MB take 6.29 with LZMA, as in OpenWrt's JFFS2, and 7.25 with gzip. The first leaves about 2 MB for the folder. This lets the file grow by about 0.9 MB more. |
 
 Deleting `annex` and the applications' own files should give some back.
+
+## A package for apk
+
+OpenWrt 25.12 has apk-tools 3 in place of opkg, and refuses an `.ipk`. So a router lost its node at that firmware upgrade.
+
+| Option | Verdict |
+|---|---|
+| OpenWrt's SDK, or `apk mkpkg`, which write apk's third format | The package could no longer be built with Go alone. |
+| Write the third format here | A format's writer, with no reader at hand to check it. |
+| **apk's second format, from nfpm, which already makes the `.ipk`** | Chosen. By its source, apk-tools 3 installs that format if the control part has a `datahash`, and an unsigned one with `--allow-untrusted`. |
+
+apk runs no removal script in an upgrade, and procd leaves a running service alone if its command is unchanged. So the package restarts the node itself.
+**No `apk` has read the package.** Debian 12, 13 and testing have no apk-tools, and neither has conda-forge. The check unpacks it with `tar`, and runs its program and its service script.
