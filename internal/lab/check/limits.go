@@ -42,7 +42,7 @@ func (j *judge) cameBack(row int, due time.Duration) bool {
 	m, from := &j.messages[row], j.s.Traffic[row].From
 	erased := j.senderErasure(row, m.tried)
 	back := j.firstLoss(from, erased, func(own loss) bool { return m.offered <= own.From && own.From <= erased && erased < own.To })
-	return erased <= due && back <= m.left && m.left <= j.outcomeDue(from, back)
+	return erased <= due && back <= m.left && m.left <= j.outcomeDue(row, back)
 }
 
 // numberedTooLow reports whether, by a time, a sender may have given a row a lower number than an earlier row to that
@@ -90,8 +90,8 @@ func (j *judge) imagesHideDoubt(node int, own loss, by time.Duration) bool {
 
 // outcomeDue is when a sender must have shown a failure at a deadline. That waits for a catch-up, also for one with no
 // new loss of its own: it has opened in doubt without a friend's copy, and that friend is put back to a disk that has it.
-func (j *judge) outcomeDue(node int, deadline time.Duration) time.Duration {
-	l := &j.lives[node]
+func (j *judge) outcomeDue(row int, deadline time.Duration) time.Duration {
+	node, l := j.s.Traffic[row].From, j.senderOf(row)
 	due, reopens := l.due(deadline), dawn
 	for _, e := range j.edges[node] {
 		for _, back := range j.lives[e.Friend].losses {

@@ -11,6 +11,7 @@ import (
 // A life is what the faults did to one node.
 type life struct {
 	absent   scenario.Outages // down, unable to write, or started and not known to have caught up
+	stopped  scenario.Outages // likewise, but it is enough that it is half open
 	behind   scenario.Outages // from each loss until its 30 s begin
 	unsigned scenario.Outages // likewise, but after an image until it must have had a sign
 	losses   []loss
@@ -21,7 +22,7 @@ type life struct {
 	full     scenario.Outages  // its disk takes no new body, or no write
 	unread   scenario.Outages  // its client neglects the inbox
 	steps    []scenario.Fault  // of its clock
-	accepts  []time.Duration   // when it answered an offer with 202, in order
+	accepts  []time.Duration   // when it answered an offer with 202 and was not half open, in order
 	// firstLook is when its client starts to read. What it finds then may have come at any earlier time.
 	firstLook time.Duration
 	// Its client was sure to see outcomes, and its inbox, until these times. Each machine of a run stops by itself.
@@ -46,13 +47,16 @@ func (j *judge) traceLives() {
 	}
 	j.r.FaultLagMaxMs = lag.max()
 
-	accepts := make([][]time.Duration, len(j.s.Nodes))
+	accepts, whole := make([][]time.Duration, len(j.s.Nodes)), make([][]time.Duration, len(j.s.Nodes))
 	for _, o := range j.h.Offers {
 		if v := j.s.Traffic[o.Row].From; o.Answer == history.Accepted && len(j.timeline.Nodes[v]) > 0 {
 			accepts[v] = append(accepts[v], o.Answered)
+			if !o.Partial {
+				whole[v] = append(whole[v], o.Answered)
+			}
 		}
 	}
-	// A node that accepts mail has caught up. Without that sign, it has until delivery must have resumed.
+	// A node that accepts mail has opened. Without that sign, it has until delivery must have resumed.
 	caughtUp := func(v int, since time.Duration) time.Duration {
 		if i, _ := slices.BinarySearch(accepts[v], since); i < len(accepts[v]) {
 			return min(accepts[v][i], since+resumeWithin)
@@ -72,7 +76,8 @@ func (j *judge) traceLives() {
 			j.lives[v].firstLook = min(j.s.FirstLook(), j.h.End)
 		}
 		slices.Sort(accepts[v])
-		j.lives[v].accepts = accepts[v]
+		slices.Sort(whole[v])
+		j.lives[v].accepts = whole[v]
 	}
 	for _, w := range j.h.Measures.Watches {
 		for _, v := range w.Nodes {
@@ -135,15 +140,34 @@ func (j *judge) traceLives() {
 			}
 			l.absent = l.absent.Union(scenario.Outages{spell})
 		}
-		for _, loss := range l.losses {
-			until := loss.caughtUp
-			i, _ := slices.BinarySearch(accepts[v], loss.To)
-			if i < len(accepts[v]) && !loss.image { // on an image, it may accept mail before it has had a sign
-				until = min(until, accepts[v][i])
-			}
-			l.absent = l.absent.Union(scenario.Outages{{From: loss.killed, To: until}})
+		l.stopped = l.absent
+		l.absent = l.absentAfter(dawn)
+	}
+}
+
+// absentAfter is absent, for mail that depends on no loss before a time.
+func (l *life) absentAfter(since time.Duration) scenario.Outages {
+	absent := l.stopped
+	for _, loss := range l.losses {
+		until := loss.caughtUp
+		i, _ := slices.BinarySearch(l.accepts, loss.To)
+		if i < len(l.accepts) && !loss.image { // on an image, it may accept mail before it has had a sign
+			until = min(until, l.accepts[i])
+		}
+		if loss.To >= since {
+			absent = absent.Union(scenario.Outages{{From: loss.killed, To: until}})
 		}
 	}
+	return absent
+}
+
+// senderOf is the life of a row's sender, as far as that row depends on it.
+func (j *judge) senderOf(row int) *life {
+	l, m := j.lives[j.s.Traffic[row].From], &j.messages[row]
+	if m.partial == m.answered {
+		l.absent = l.absentAfter(m.answered)
+	}
+	return &l
 }
 
 // due is when the node has had failWithin to act, without a break, since a time.

@@ -20,6 +20,7 @@ type message struct {
 	told     time.Duration // when its sender last gave a state for it
 	erased   time.Duration // when its sender lost the last copy, or forever
 	repeated time.Duration // the last try that may have been accepted, after the first 202 too
+	partial  time.Duration // the last try that a half-open node accepted, or dawn
 	cancel   scenario.Span // from the first cancel that may have worked until the first that did, or forever
 	id       history.ID
 	copies   int32
@@ -45,7 +46,7 @@ func (j *judge) takeOffers() error {
 	j.messages = make([]message, len(j.s.Traffic))
 	j.rowOf = make(map[sentID]int, len(j.h.Offers))
 	for row := range j.messages {
-		j.messages[row] = message{arrived: forever, left: forever, settled: forever, erased: forever,
+		j.messages[row] = message{arrived: forever, left: forever, settled: forever, erased: forever, partial: dawn,
 			cancel: scenario.Span{From: forever, To: forever}, answer: history.Skipped}
 	}
 	var lag summary
@@ -67,6 +68,7 @@ func (j *judge) takeOffers() error {
 		m.recorded, m.answer, m.answered, m.id, m.copies = true, o.Answer, o.Answered, o.ID, int32(o.Copies)
 		m.tried, m.repeated = o.At, o.Answered
 		m.unsure = m.unsure || o.Answer == history.NoAnswer
+		m.notePartial(o)
 	}
 	j.r.OfferLagMaxMs = lag.max()
 	for row, m := range j.messages {
@@ -119,6 +121,13 @@ func (j *judge) takeFollowUps() {
 			j.falseState(f.Row, report.Wrong, f.Answered, "a repeat with its key got another id %s", moment(f.Answered))
 		default:
 			m.repeated = max(m.repeated, f.Answered)
+			m.notePartial(f.Offer)
 		}
+	}
+}
+
+func (m *message) notePartial(o history.Offer) {
+	if o.Partial {
+		m.partial = max(m.partial, o.Answered)
 	}
 }

@@ -132,7 +132,7 @@ func (h *History) records(c codec) {
 		field(c, &o.Row, previous.Row)
 		field(c, &o.At, previous.At)
 		field(c, &o.Answered, o.At)
-		field(c, &o.Answer, 0)
+		o.flags(c)
 		c.id(&o.ID)
 		field(c, &o.Copies, 0)
 	}
@@ -169,8 +169,17 @@ func (h *History) records(c codec) {
 	})
 }
 
-// These bits lie above a read's reader, or an outcome's state.
-const recoveredBit, warnedBit, polledBit = 2, 16, 32
+// These bits lie above a read's reader, an outcome's state or an offer's answer.
+const recoveredBit, warnedBit, polledBit, partialBit = 2, 16, 32, 16
+
+// flags moves the answer and the mark as one number.
+func (o *Offer) flags(c codec) {
+	before := int(o.Answer) | bit(o.Partial, partialBit)
+	moved := before
+	if field(c, &moved, 0); moved != before {
+		o.Answer, o.Partial = Answer(moved&^partialBit), moved&partialBit != 0
+	}
+}
 
 // flags moves the reader and the marks as one number.
 func (r *Read) flags(c codec) {

@@ -14,6 +14,7 @@ const (
 	DoneAlone      Limit = "done-alone"
 	LostHistory    Limit = "lost-history"
 	LostPlace      Limit = "a-lost-place"
+	HalfOpen       Limit = "passed-while-half-open"
 	OldImage       Limit = "an-old-image"
 	ImageAndFault  Limit = "an-image-and-a-second-fault"
 	UnmeasuredTime Limit = "unmeasured-time"

@@ -77,7 +77,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	}()
 	options := sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Check: true, Clients: t.Clients, Unasked: t.Unasked, Groups: t.Groups, Patience: patience, Log: log}
 	apps := programs.Set{Scenario: s, Seed: t.Seed, Log: log}
-	if t.Aim == AtApps {
+	if t.Apps {
 		options.Programs = apps.Start
 	}
 	net, err := sim.FromScenario(s, options)

@@ -26,6 +26,7 @@ const (
 	AtAlerts              // alerts among the letters, under the faults of AtMail or AtDisks; likewise
 	AtCouriers            // ends that take turns to be on, and letters that ask for couriers; likewise
 	AtApps                // calls to the applications, under the faults of AtMail, AtHistory, AtDisks or AtFriends; likewise
+	AtFlood               // a lost disk beside friends that stay dark, so that its node is half open; likewise
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
@@ -34,7 +35,7 @@ const firstWideSeed = 10_000_000
 // From this seed on, every third has its directory divided into groups, as a large network has.
 const firstGroupedSeed = 1_000_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers", "apps"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers", "apps", "flood"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -60,6 +61,7 @@ type Trial struct {
 	Dead    []int // nodes that are never started again
 	Clients scenario.Clients
 	Unasked bool // every node has ask_first = false
+	Apps    bool // programs call each node's applications
 	Groups  int  // see sim.Options
 	*scenario.Scenario
 }
@@ -88,6 +90,8 @@ func aimedTrial(seed uint64, aim Aim) Trial {
 		return alertsTrial(seed)
 	case AtApps:
 		return appsTrial(seed)
+	case AtFlood:
+		return floodTrial(seed)
 	case AtCouriers:
 		return couriersTrial(seed)
 	case AtAll:

@@ -1,0 +1,114 @@
+package check
+
+import (
+	"testing"
+
+	"harborline.example/voltmesh/internal/lab/history"
+	"harborline.example/voltmesh/internal/lab/scenario"
+)
+
+// drowned is a line of four, in which node 2 starts on an empty disk at 62 s. Its friend 3 is off from 59 s until that time.
+func drowned(t *testing.T, until float64) run {
+	DemandsHalfOpen = true
+	t.Cleanup(func() { DemandsHalfOpen = false })
+	r := line(4)
+	r.h.End = sec(400)
+	r.outage(scenario.Kill, 3, 59, until)
+	r.loseDisk(scenario.Wipe, 2, 60)
+	return r
+}
+
+func (l letter) halfOpen() letter {
+	l.h.Offers[l.row].Partial = true
+	return l
+}
+
+func TestAHalfOpenNodeOwesNewMail(t *testing.T) {
+	for name, c := range map[string]struct {
+		play func(r run)
+		want []string
+	}{
+		"it sends":            {func(r run) { r.send(100, 2, 0).halfOpen().deliver(101) }, nil},
+		"it refuses":          {func(r run) { r.offer(100, 2, 0, history.CatchingUp) }, []string{"late_resume"}},
+		"it refuses at first": {func(r run) { r.offer(91, 2, 0, history.CatchingUp) }, nil},
+		"it sends late":       {func(r run) { r.send(100, 2, 0).halfOpen().deliver(131) }, []string{"late_resume"}},
+		"its outcome is late": {func(r run) {
+			r.send(100, 2, 3).deadline(5).halfOpen().state(110, history.Unconfirmed).state(310, history.Expired)
+		}, []string{"false_status"}},
+		"it takes a first":      {func(r run) { r.send(100, 0, 2).deliver(101) }, nil},
+		"it takes a first late": {func(r run) { r.send(100, 0, 2).deliver(131) }, []string{"late_resume"}},
+		"all earlier was read":  {func(r run) { r.send(10, 0, 2).deliver(11); r.send(100, 0, 2).deliver(131) }, []string{"late_resume"}},
+		"its old mail waits": {func(r run) {
+			r.outage(scenario.Cut, 0, 40, 70)
+			r.send(50, 2, 0).deadline(30).state(310, history.Expired)
+			r.send(100, 2, 1).halfOpen().deliver(101)
+		}, nil},
+		"a whole node's does not": {func(r run) {
+			r.outage(scenario.Cut, 0, 40, 70)
+			r.send(50, 2, 0).deadline(30).state(310, history.Expired)
+			r.send(100, 2, 1).deliver(101)
+		}, []string{"false_status"}},
+		"its sender is half open too": {func(r run) {
+			r.outage(scenario.Kill, 0, 59, 300)
+			r.loseDisk(scenario.Wipe, 1, 60)
+			r.send(100, 1, 2).deadline(900).halfOpen().deliver(310)
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := drowned(t, 300)
+			c.play(r)
+			r.expect(t, c.want...)
+		})
+	}
+}
+
+func TestAnUnreadLetterHoldsUpOnlyItsSender(t *testing.T) {
+	for from, want := range [][]string{nil, {"late_resume"}} {
+		r := drowned(t, 300)
+		r.outage(scenario.Neglect, 2, 5, 62)
+		r.send(10, 0, 2).deadline(30).state(11, history.Delivered).read(310)
+		r.send(100, from, 2).deadline(900).deliver(311)
+		r.expect(t, want...)
+	}
+}
+
+func TestWithNoCursorAnAcknowledgementNeedsTwoCopies(t *testing.T) {
+	for ackedAt, want := range map[float64][]string{11: {"late_resume"}, 58.9: nil} {
+		r := drowned(t, 300)
+		r.s.Faults[0].At = sec(60)
+		r.h.Clients = scenario.NoCursor
+		l := r.send(10, 0, 2).deliver(11)
+		r.h.Acks = []history.Ack{{Node: 2, At: sec(ackedAt), Answered: sec(ackedAt), ID: l.id()}}
+		r.send(100, 0, 2).deadline(900).deliver(311)
+		r.expect(t, want...)
+	}
+}
+
+func TestALetterIsAbandonedOnlyForOneThatHasWaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		offered, later, friendBack float64
+		want                       []string
+	}{
+		"it was under way":       {59.9, 70, 300, nil},
+		"it had not left":        {65, 70, 300, []string{"false_status"}},
+		"the later one is fresh": {59.9, 75, 300, []string{"false_status"}},
+		"no friend was dark":     {59.9, 70, 59.5, []string{"false_status"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := drowned(t, c.friendBack)
+			r.send(c.offered, 0, 2).state(81, history.Unknown)
+			r.send(c.later, 0, 2).deliver(82)
+			r.expect(t, c.want...)
+		})
+	}
+}
+
+func TestOldMailMayFailOnlyIfHalfOpenMailHasPassedIt(t *testing.T) {
+	for to, want := range [][]string{nil, {"late_resume"}} {
+		r := drowned(t, 120)
+		r.outage(scenario.Cut, 0, 40, 70)
+		r.send(50, 2, 0).deadline(200).state(250, history.Expired)
+		r.send(100, 2, to).halfOpen().deliver(101)
+		r.expect(t, want...)
+	}
+}
