@@ -43,6 +43,7 @@ type answer struct {
 
 	outcome
 	Copies      int
+	Partial     bool
 	Code, Error string
 	Cursor      string
 	Outcomes    []outcome

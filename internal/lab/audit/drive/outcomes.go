@@ -104,7 +104,7 @@ func (d *driver) listOutbox(ctx context.Context, n *node) {
 		if !ok || boots != n.boots.Load() {
 			return
 		}
-		outbox.At = d.now()
+		outbox.At, outbox.Partial = d.now(), outbox.Partial || got.Partial
 		for _, m := range got.Messages {
 			outbox.Waiting = append(outbox.Waiting, record.State{At: outbox.At, Node: n.name, ID: m.ID, To: m.To, State: m.word()})
 			if len(m.Couriers) > 0 {

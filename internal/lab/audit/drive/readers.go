@@ -57,10 +57,16 @@ func (b *inbox) follow(ctx context.Context) {
 	for listed := int32(0); b.awake(ctx, b.node); {
 		boots := b.node.boots.Load()
 		away := boots > 0 && b.now() < record.Time(b.node.started.Load())+awayFor
+		wait, state := longPoll, whole
+		if b.reader == 0 && boots != listed {
+			if state = b.list(ctx); state == whole {
+				listed = boots
+				continue
+			}
+			wait = retryAfter // so that it sees when the node has caught up
+		}
 		switch {
-		case b.reader == 0 && boots != listed && b.list(ctx):
-			listed = boots
-		case b.reader == 0 && boots != listed, b.other != nil && away, b.read(ctx, longPoll) < 0:
+		case state == closed, b.other != nil && away, b.read(ctx, wait) < 0:
 			sleep(ctx, retryAfter)
 		case b.reader > 0:
 			for until := b.now() + lagBy; !away && boots == b.node.boots.Load() && b.now() < until && sleep(ctx, retryAfter); {
@@ -137,21 +143,32 @@ func (b *inbox) ack(ctx context.Context, upTo mark) bool {
 	return ok
 }
 
-// list reads the whole inbox from its start, and reports whether it could.
-func (b *inbox) list(ctx context.Context) bool {
+// An openness is how far a node answers.
+type openness int
+
+const (
+	closed openness = iota
+	halfOpen
+	whole
+)
+
+// list reads the whole inbox from its start, if the node has all of that.
+func (b *inbox) list(ctx context.Context) openness {
 	listing := record.Listing{Node: b.node.name}
 	for cursor := ""; ; {
 		begun := b.now()
 		got, ok := b.ask(b.node, "listing", func() answer { return b.node.page(ctx, "inbox", cursor, 0) })
 		if !ok {
-			return false
+			return closed
+		} else if got.Partial {
+			return halfOpen
 		}
 		if listing.At == 0 {
 			listing.Begun, listing.At = begun, b.now()
 		}
 		if cursor = got.Cursor; len(got.Messages) == 0 {
 			add(b.driver, &b.Listings, listing)
-			return true
+			return whole
 		}
 		for _, m := range got.Messages {
 			listing.IDs = append(listing.IDs, m.ID)

@@ -49,7 +49,7 @@ var (
 	inOrder         = check(Wrong, "5", "a sender's messages arrive in order")
 	floodIsRefused  = check(Wrong, "7", "a flood gets 429, and every 429 has Retry-After")
 	acksSurvive     = check(Wrong, "8", "acknowledged mail stays freed")
-	staysClosed     = check(Wrong, "8", "a node that lost its disk serves only once every friend can have answered")
+	staysClosed     = check(Wrong, "8", "a node that lost its disk serves as a whole one only once every friend can have answered")
 	oneIDForAKey    = check(Wrong, "API", "a key has one id, and an id one message")
 	markIsTrue      = check(Wrong, "API", "a message is recovered only if its destination has opened without mail that it had taken")
 	labelsFit       = check(Wrong, "API", "a message is urgent if it was sent so, and is as old as its offer unless it says otherwise")

@@ -102,6 +102,9 @@ func (j *judge) historyLost(f *fate, by record.Time) record.Time {
 	if l, ok := j.forgot(f.From, f.taken, by); ok && f.taken <= l.to {
 		return l.to
 	}
+	if by != never && j.abandoned(f, by) {
+		return by
+	}
 	return j.bothLost(f.From, f.To, f.taken, by)
 }
 
@@ -232,7 +235,7 @@ func lateOrNever(came record.Time, late, missing Check) Check {
 // checkTimes checks whatever was due of a letter before end. What falls due while no client could see it is due when one starts.
 func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	deadline, seen := j.deadline(f), j.watched(f.From)+readWithin
-	if due := max(j.due(f.From, deadline.to), seen); due < min(c.left, end) && !j.broughtBack(f, due, c.left) {
+	if due := max(j.due(f.From, f.since(), deadline.to), seen); due < min(c.left, end) && !j.broughtBack(f, due, c.left) {
 		j.found(lateOrNever(c.left, outcomeInTime, outcomeComes), "%s had an outcome due at %s; the first came at %s", f, at(due), at(c.left))
 	}
 	// One friend of the destination is enough to say that a letter arrived, and it takes all to say that it did not.
@@ -253,8 +256,8 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	if c.state == "unknown" {
 		end = min(end, j.historyLost(f, c.settled))
 	}
-	since = j.firstOwed(f.From, f.To, since, min(end, f.arrived, deadline.from))
-	if since == never || f.arrived <= min(j.watched(f.From), j.watched(f.To))+readWithin || f.arrived == never && j.entryErased(f, j.End) {
+	since = j.first(since, min(end, f.arrived, deadline.from), func(from record.Time) bool { return j.flows(f, f.taken, from) })
+	if since == never || f.arrived == never && j.outrun(f) || f.arrived <= min(j.watched(f.From), j.watched(f.To))+readWithin || f.arrived == never && j.entryErased(f, j.End) {
 		return
 	}
 	if f.arrived == never && (late != floodDrains || c.state == "pending") { // one that a flood kept past its deadline was only late
@@ -267,8 +270,8 @@ func (j *judge) checkTimes(f *fate, c course, end, floodOver record.Time) {
 	j.foundIn(f, since, excuse, late, "%s had a free path from %s, arrived at %s, and is %s", f, at(since), at(f.arrived), c.state)
 }
 
-// due is when a node has had 2 s to act since a time, leaving out its outages and its catching up.
-func (j *judge) due(node string, since record.Time) record.Time {
+// due is when a node has had 2 s to act since a time, leaving out its outages, and its catching up from losses after another.
+func (j *judge) due(node string, lostAfter, since record.Time) record.Time {
 	for _, off := range j.nodes[node] {
 		back := off.to
 		if slices.Contains(j.starts[node], back) {
@@ -280,7 +283,9 @@ func (j *judge) due(node string, since record.Time) record.Time {
 			}
 		}
 		for _, l := range j.losses[node] {
-			if l.start == off.to {
+			if l.start == off.to && l.to < lostAfter {
+				back = off.to
+			} else if l.start == off.to {
 				back = max(off.to, min(l.opens, l.owes+resumeWithin-failWithin))
 			}
 		}

@@ -241,8 +241,8 @@ func (j *judge) checkOddity(o record.Oddity) {
 	}
 }
 
-// checkClosed wants no offer accepted and no inbox listed, after a loss that leaves a sign, until the node can have
-// heard from every friend or has given it up.
+// checkClosed wants each offer that is accepted and each inbox that is listed to be marked as partial, after a loss that leaves
+// a sign, until the node can have heard from every friend or has given it up.
 func (j *judge) checkClosed() {
 	served := map[string][]span{}
 	for _, l := range j.Listings {
@@ -250,7 +250,7 @@ func (j *judge) checkClosed() {
 	}
 	for _, l := range j.Letters {
 		for _, c := range l.Calls {
-			if c.Status == http.StatusAccepted {
+			if c.Status == http.StatusAccepted && !c.Partial {
 				served[l.From] = append(served[l.From], span{c.Begun, c.Done})
 			}
 		}

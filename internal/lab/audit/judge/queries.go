@@ -57,7 +57,8 @@ func (j *judge) checkOutboxes() {
 			}
 		}
 		for _, f := range sent[o.Node] {
-			if f.accepted.Done < o.Begun && !listed[f.accepted.ID] {
+			l, lost := j.lost(o.Node, f.accepted.Done, never)
+			if hidden := o.Partial && lost && l.to <= o.At; f.accepted.Done < o.Begun && !listed[f.accepted.ID] && !hidden {
 				j.checkOmitted(f, o)
 			}
 		}
@@ -67,7 +68,7 @@ func (j *judge) checkOutboxes() {
 // checkOmitted wants a letter that an outbox left out to have settled, and its outcome read within 2 s. If /v1/sent
 // showed at once that it had settled, the outbox was right and only the outcome was late.
 func (j *judge) checkOmitted(f *fate, o record.Outbox) {
-	due, shown := j.due(o.Node, o.At), min(j.said(f, "delivered"), j.said(f, "expired"), j.said(f, "unknown"))
+	due, shown := j.due(o.Node, f.since(), o.At), min(j.said(f, "delivered"), j.said(f, "expired"), j.said(f, "unknown"))
 	overdue := min(shown, j.senderErased(f)) > due
 	i := slices.IndexFunc(o.Omitted, func(s record.State) bool { return s.ID == f.accepted.ID })
 	switch {

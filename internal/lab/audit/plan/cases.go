@@ -115,6 +115,18 @@ func (p *planner) givenUpCase(a, b, c, d string) {
 	p.steady(c, a)
 }
 
+// drownedCase wipes a node while one of its two friends is dead, for long enough that it owes mail before that returns.
+func (p *planner) drownedCase(a, b, c, d string) {
+	p.kill(d, span{9, calm}, "")
+	p.kill(c, span{9, 11}, "wipe")
+	p.steady(a, c)
+	p.steady(c, a)
+	for at := 12.0; at < calm; at += 4 {
+		l := p.letter(at, b, c)
+		l.Size, l.Deadline = 100, seconds(week)
+	}
+}
+
 // floodCase floods one of nine nodes in a grid, with no fault. The flooded name sends small letters too.
 func (p *planner) floodCase() {
 	p.grid(3)

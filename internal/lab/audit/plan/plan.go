@@ -22,7 +22,7 @@ const (
 )
 
 // Names lists the networks of a round.
-var Names = []string{"ring", "grid", "hubs", "coast", "batches", "restart", "hub", "wiped", "rolled", "image", "forked", "alone", "given-up", "flood", "turns", "carried"}
+var Names = []string{"ring", "grid", "hubs", "coast", "batches", "restart", "hub", "wiped", "rolled", "image", "forked", "alone", "given-up", "drowned", "flood", "turns", "carried"}
 
 var networks = map[string]func(*planner){
 	"ring":     func(p *planner) { p.ring(); p.storm(70, false) },
@@ -38,6 +38,7 @@ var networks = map[string]func(*planner){
 	"forked":   func(p *planner) { p.eachClient(p.forkedCase) },
 	"alone":    func(p *planner) { p.eachClient(p.aloneCase) },
 	"given-up": func(p *planner) { p.eachClient(p.givenUpCase) },
+	"drowned":  func(p *planner) { p.eachClient(p.drownedCase) },
 	"flood":    (*planner).floodCase,
 	"turns":    func(p *planner) { p.eachClient(p.turnsCase); p.askCouriers(1) },
 	"carried":  func(p *planner) { p.grid(6); p.storm(25, false); p.askCouriers(0.7) },

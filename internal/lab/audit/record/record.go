@@ -109,6 +109,7 @@ type Call struct {
 	Status      int
 	ID          string `json:",omitempty"`
 	Copies      int    `json:",omitempty"`
+	Partial     bool   `json:",omitempty"` // the node said that it was half open
 	Batch       int    `json:",omitempty"` // the number of its call of /v1/batch
 	Place       int    `json:",omitempty"` // in that call
 	RetryAfter  string `json:",omitempty"`
@@ -159,7 +160,7 @@ type Ack struct {
 	OK    bool
 }
 
-// A Listing is a whole inbox, read without a cursor. Each boot gets one as soon as it serves, and each node at the end.
+// A Listing is a whole inbox, read without a cursor. Each boot gets one as soon as it has caught up, and each node at the end.
 type Listing struct {
 	Begun, At Time // of its first page
 	Node      string
@@ -170,6 +171,7 @@ type Listing struct {
 type Outbox struct {
 	Begun, At Time
 	Node      string
+	Partial   bool `json:",omitempty"` // as in a Call
 	Waiting   []State
 	Omitted   []State `json:",omitempty"` // what /v1/sent said next, in the same boot, of each unlisted id whose last outcome had not been read
 

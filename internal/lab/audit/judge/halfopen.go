@@ -1,0 +1,88 @@
+package judge
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/lab/audit/record"
+)
+
+// A node is half open after a loss, while it has one friend in reach and waits for others. It then owes the mail that
+// provably does not depend on its past.
+
+// demandsHalfOpen is false until nodes open half by default.
+var demandsHalfOpen = false
+
+// abandonAfter is how long a letter waits behind one that was under way at its destination's loss.
+const abandonAfter = 10 * time.Second
+
+// flows is owed, for a letter that was first offered at a time. One of its ends may be half open.
+func (j *judge) flows(f *fate, offered, from record.Time) bool {
+	if j.owed(f.From, f.To, from) {
+		return true
+	}
+	if !demandsHalfOpen || f.From == f.To || !j.joined(f.From, f.To, from) {
+		return false
+	}
+	if _, works := j.worksHalfOpen(f.From, f.To, offered, from); works {
+		return true
+	}
+	l, works := j.worksHalfOpen(f.To, f.From, offered, from)
+	return works && !f.Couriers && !slices.ContainsFunc(j.fates, func(o fate) bool {
+		return o.From == f.From && o.To == f.To && o.index != f.index && (o.taken <= l.to || o.Couriers && o.taken != never) && j.holdsUp(&o, from)
+	})
+}
+
+// worksHalfOpen returns a node's last loss, and reports whether it has a friend for the 30 s from a time. That loss must
+// have come before an offer and have left a sign, and the letter's other end must have had none.
+func (j *judge) worksHalfOpen(node, other string, offered, from record.Time) (last loss, works bool) {
+	_, otherLost := j.lost(other, -never, never)
+	for _, l := range j.losses[node] {
+		if l.to <= from+resumeWithin {
+			last, works = l, l.to < offered && l.start <= from
+		}
+	}
+	image := slices.ContainsFunc(j.losses[node], func(l loss) bool { return l.image })
+	return last, works && !image && !otherLost && len(j.inReach(node, from, from+resumeWithin)) > 0
+}
+
+// holdsUp reports whether a letter from before its destination's loss may keep later ones waiting, for the 30 s from a time.
+// One that was delivered does until a reader's cursor has passed it. One that is open does if its sender has restarted.
+func (j *judge) holdsUp(f *fate, from record.Time) bool {
+	delivered := j.said(f, "delivered")
+	unseen := f.accepted == nil || j.watched(f.From) > 0
+	open := unseen || min(delivered, j.said(f, "expired"), j.said(f, "unknown")) > from
+	read := f.read != nil && f.read.At <= from && j.Clients[f.To] != record.Bare
+	return (unseen || delivered <= from+resumeWithin+readWithin) && !read || open && !j.nodes[f.From].upThrough(f.taken, from+resumeWithin)
+}
+
+// abandoned reports whether a letter was under way when its destination lost its disk, and was given up at a time so that
+// later mail could pass. A friend of the destination must have been out of reach, and that mail must have waited unless the letter had failed.
+func (j *judge) abandoned(f *fate, at record.Time) bool {
+	return slices.ContainsFunc(j.losses[f.To], func(l loss) bool {
+		left := j.leftFrom(f) <= l.to || l.image && j.leftFrom(f) <= l.opens
+		return left && j.earliest(f.From, l.start)[f.To] < min(at, l.owes) && slices.ContainsFunc(j.fates, func(o fate) bool {
+			return o.From == f.From && o.To == f.To && o.index != f.index && o.taken >= f.taken &&
+				(o.taken <= at-abandonAfter || o.taken <= at && j.deadline(f).from <= at)
+		})
+	})
+}
+
+// outrun reports whether a letter's sender lost its disk, and then accepted mail for the same name while it was half open.
+func (j *judge) outrun(f *fate) bool {
+	l, lost := j.lost(f.From, f.taken, never)
+	return lost && slices.ContainsFunc(j.fates, func(o fate) bool {
+		return o.From == f.From && o.To == f.To && o.index != f.index && slices.ContainsFunc(o.Calls, func(c record.Call) bool {
+			return c.Begun > l.to && c.Status == http.StatusAccepted && c.Partial
+		})
+	})
+}
+
+// since is when the past begins that a letter depends on at its sender.
+func (f *fate) since() record.Time {
+	if f.accepted != nil && f.accepted.Partial {
+		return f.accepted.Begun
+	}
+	return -never
+}
