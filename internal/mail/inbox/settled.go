@@ -85,7 +85,7 @@ func (in *Inbox) prompt(now time.Duration) (next time.Duration) {
 		s := in.sources[p.last]
 		a := in.head(now, s)
 		a.Share = in.share(&visit{from: s, far: 1})
-		in.Office.SendWith(now, s.name, post.Receipt, a.AppendHead(nil), post.Hints{})
+		in.Office.SendWith(now, s.name, post.Receipt, a.AppendTail(a.AppendHead(nil), a.Last.Mark), post.Hints{})
 	}
 	if len(names) == 0 {
 		p.gap = 0

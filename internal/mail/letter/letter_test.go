@@ -34,7 +34,7 @@ func (a *Answer) encode() []byte {
 	for _, report := range a.Reports {
 		b, near = AppendReport(b, report, near), report.Number
 	}
-	return b
+	return a.AppendTail(b, near)
 }
 
 func longest(boot uint32) mark.Ticket {
@@ -45,8 +45,8 @@ var (
 	largestRequest = Request{Serial: Serials - 1, More: true, Far: flow.MostFar, Era: 1<<62 - 1, Oldest: longest(1).Mark, Heard: longest(2), Items: []Item{{
 		Number: longest(3), Tag: Tag{1}, Previous: longest(2).Mark, Urgent: true, Left: MostLeft, Age: 30 * mail.MaxDeadline, Size: mail.MaxBody, Index: 1, Piece: make([]byte, PieceSize),
 	}}}
-	someAnswer = Answer{Full: true, Crowded: true, Shut: longest(7).Mark, Blank: longest(8), Lost: longest(9).Mark, Era: 3, EraAge: time.Second, Clock: ClockStarts, Last: longest(1), Proof: 2, Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
-		{Number: longest(1).Mark, Verdict: Taken}, {Number: longest(4).Mark, Verdict: OtherEra, Asked: 2, Receipt: longest(9)},
+	someAnswer = Answer{Full: true, Crowded: true, Shut: longest(7).Mark, Blank: longest(8), Lost: longest(9).Mark, Era: 3, EraAge: time.Second, Clock: ClockStarts, Last: longest(1), Proof: 2, Position: Position(longest(3).Mark), Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
+		{Number: longest(1).Mark, Verdict: Taken}, {Number: longest(4).Mark, Verdict: OtherEra, Asked: 2, NeverTaken: true, Receipt: longest(9)},
 		{Number: longest(5).Mark, Verdict: Stopped, Refusal: longest(6), Alone: true}, {Number: longest(7).Mark, Verdict: Missing, Held: Pieces{1<<64 - 1, 1 << 22}},
 	}}
 )
@@ -119,11 +119,19 @@ func FuzzDatagrams(f *testing.F) {
 	f.Add(withDrafts.encode())
 	f.Add((&Request{Stamp: 1 << 63}).encode())
 	f.Add(shortAnswer().encode())
+	f.Add(withClaim.encode())
+	f.Add((&Answer{Last: longest(1), Position: Position{Place: 7}}).encode())
+	f.Add(Wait{Era: 5, Reason: Unread, Asker: 1, Serial: 2}.Append(nil))
 	f.Add((&Request{Items: []Item{{Ask: Cancel, Number: longest(9), Fingerprint: Fingerprint{3}}}}).encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if q, err := ParseRequest(b); err == nil {
 			if again, err := ParseRequest(q.encode()); err != nil || !reflect.DeepEqual(again, q) {
 				t.Fatal(q, again, err)
+			}
+		}
+		if w, err := ParseWait(b); err == nil {
+			if again, err := ParseWait(w.Append(nil)); err != nil || again != w {
+				t.Fatal(w, again, err)
 			}
 		}
 		if a, err := ParseAnswer(b); err == nil {
