@@ -525,14 +525,8 @@ func (m *model) choose(i int, e *end) (c choice) {
 	c.doubt = c.doubt || !c.kept.covers(e.claimed&current) && !m.without(missSafeMark) || !c.kept.covers(base) && !m.without(missKept)
 	c.doubt = c.doubt || !c.kept.covers(e.noted) && !m.without(witnessIsNoted)
 	pastHoles := c.doubt && !m.without(keepPastHolesInDoubt) || m.without(stopAtHole)
-	// Past a hole, a branch's last may be above a letter that it never showed, and that the other branch delivered.
-	// A hole that was safe did not pass anything unseen.
-	if e.forked(found, c.newest) != 0 && (!pastHoles || (m.anyDoubt || m.noRoom) && !m.without(noHolesInFork)) {
-		for b := range e.nBatches {
-			if !(found | c.kept | e.claimed).covers(e.batches[b].before) || m.without(safeHoleInFork) {
-				current &^= 1 << b
-			}
-		}
+	if m.without(keepPastHolesInFork) && e.forked(found, c.newest) != 0 {
+		current = 0
 	}
 	for b := range e.nBatches {
 		// With no doubt, no verdict past a hole was ever safe. What else lies there may have been confirmed alone.

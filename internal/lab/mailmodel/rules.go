@@ -69,14 +69,13 @@ const (
 	unaskedOnlyInFirstTerm
 	doubtMayHaveLeft
 	refusalNamesEra
-	noHolesInFork
 	voidTrimPastHole
 	missSafeMark
 	missKept
 	receiptWhenCopied
 	eraseGivenUp
 	keepGivenUp
-	safeHoleInFork
+	keepPastHolesInFork
 	refillWhenCopied
 	showRefusal
 	passedElsewhere
