@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -13,54 +13,141 @@ import (
 )
 
 func TestFriendsOnASharedChannelExposeAnImageOfThreeMinutesAgo(t *testing.T) {
-	expectNoRepeatAfterAnImage(t, 0)
+	expectNoRepeatAfterAnImage(t, 3*time.Minute, 0, nil)
 }
 
 func TestOneFriendOnASharedChannelExposesAnImage(t *testing.T) {
-	knownissue.Expect(t, "An old image is noticed late on a shared radio channel")
-	expectNoRepeatAfterAnImage(t, 4)
+	expectNoRepeatAfterAnImage(t, 3*time.Minute, 4, nil)
 }
 
-// expectNoRepeatAfterAnImage has one of six friends read a letter, and puts it back to before that. So many others are then off.
-func expectNoRepeatAfterAnImage(t *testing.T, off int) {
-	const nodes = 6
+func TestOneFriendOnASharedChannelExposesTheImageOfABusyNode(t *testing.T) {
+	expectNoRepeatAfterAnImage(t, 3*time.Minute, 4, (*village).chat)
+}
+
+func TestFriendsOnACrowdedChannelExposeTheImageOfABusyNode(t *testing.T) {
+	expectNoRepeatAfterAnImage(t, 90*time.Second, 0, (*village).crowd)
+}
+
+// A village is six friends on one channel.
+type village struct {
+	*sim.Network
+	home identity.Name
+	seed int
+}
+
+const villagers = 6
+
+func newVillage(t *testing.T, seed int) *village {
 	medium := scenario.NewMedium("air", scenario.KISS, 9.6)
 	medium.Airtime, medium.KeyUp, medium.Slot = 100, 0, 0
-	for seed := range 8 {
-		net, err := sim.FromScenario(Channel(medium, nodes, false, 0).Scenario, sim.Options{Seed: uint64(seed), Workers: 1})
-		if err != nil {
-			t.Fatal(err)
+	net, err := sim.FromScenario(Channel(medium, villagers, false, 0).Scenario, sim.Options{Seed: uint64(seed), Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	net.Run(15 * time.Minute)
+	return &village{net, net.Names()[seed%villagers], seed}
+}
+
+func (v *village) friend(i int) identity.Name { return v.Names()[(v.seed+1+i)%villagers] }
+
+func (v *village) write(from, to identity.Name, bytes int) {
+	v.Send(from, mail.Offer{To: to, Body: make([]byte, bytes), Deadline: 24 * time.Hour})
+}
+
+// chat has the home write to one friend.
+func (v *village) chat() { v.write(v.home, v.friend(0), 2) }
+
+// crowd offers more than the channel carries in 15 s. None of it is for the home.
+func (v *village) crowd() {
+	v.chat()
+	for i := range villagers - 1 {
+		v.write(v.friend(i), v.friend((i+1)%(villagers-1)), 1500)
+	}
+}
+
+// runBusy calls work every 15 s, unless it is nil.
+func (v *village) runBusy(d time.Duration, work func(*village)) {
+	for end := v.Now() + d; v.Now() < end; v.Run(15 * time.Second) {
+		if work != nil {
+			work(v)
 		}
-		names := net.Names()
-		home := names[seed%nodes]
-		net.Run(15 * time.Minute)
-		net.IgnoreInbox(home, true)
-		net.Send(names[(seed+1)%nodes], mail.Offer{To: home, Body: []byte("hi"), Deadline: 24 * time.Hour})
-		net.Run(20 * time.Minute)
-		net.Snapshot(home)
-		net.IgnoreInbox(home, false)
-		if net.Run(3 * time.Minute); len(net.Inbox(home)) != 1 {
+	}
+}
+
+// expectNoRepeatAfterAnImage has one of six friends read a letter, and puts it back to an image of that age, from before it read.
+// So many others are then off. The work goes on from before the image until the node is off.
+func expectNoRepeatAfterAnImage(t *testing.T, age time.Duration, off int, work func(*village)) {
+	t.Parallel()
+	for seed := range 8 {
+		v := newVillage(t, seed)
+		v.IgnoreInbox(v.home, true)
+		v.write(v.friend(0), v.home, 2)
+		v.Run(18 * time.Minute)
+		v.runBusy(2*time.Minute, work)
+		v.Snapshot(v.home)
+		v.IgnoreInbox(v.home, false)
+		if v.runBusy(age, work); len(v.Inbox(v.home)) != 1 {
 			t.Fatalf("seed %d: the letter has not been read", seed)
 		}
-		net.IgnoreInbox(home, true) // its cursors would expose the image
-		net.IgnoreOutcomes(home)
-		net.Kill(home)
-		net.RollbackImage(home)
+		v.IgnoreInbox(v.home, true) // its cursors would expose the image
+		v.IgnoreOutcomes(v.home)
+		v.Kill(v.home)
+		v.RollbackImage(v.home)
 		for i := range off {
-			net.Kill(names[(seed+1+i)%nodes])
+			v.Kill(v.friend(i))
 		}
-		net.Run(time.Minute)
-		net.Start(home)
+		v.Run(time.Minute)
+		v.Start(v.home)
 		repeated, exposed := false, false
-		for end := net.Now() + 5*time.Minute; net.Now() < end && !repeated && !exposed; net.Run(250 * time.Millisecond) {
-			net.Do(home, func(n *node.Node, now time.Duration) {
+		for end := v.Now() + 5*time.Minute; v.Now() < end && !repeated && !exposed; v.Run(250 * time.Millisecond) {
+			v.Do(v.home, func(n *node.Node, now time.Duration) {
 				letters, _, err := n.Inbox(now, "", 1)
 				closed, is := errors.AsType[*mail.Closed](err)
 				repeated, exposed = len(letters) > 0, is && closed.Behind
 			})
 		}
-		if repeated {
-			t.Errorf("seed %d: it shows the letter again", seed)
+		if !exposed {
+			t.Errorf("seed %d: it has not noticed; it shows the letter again: %v", seed, repeated)
+		}
+	}
+}
+
+// timeStart starts the home, and returns when its inbox answers.
+func (v *village) timeStart() time.Duration {
+	began, open := v.Now(), false
+	for v.Start(v.home); !open && v.Now() < began+time.Hour; v.Run(250 * time.Millisecond) {
+		v.Do(v.home, func(n *node.Node, now time.Duration) {
+			_, _, err := n.Inbox(now, "", 1)
+			open = err == nil
+		})
+	}
+	return v.Now() - began
+}
+
+func TestAStartOnASharedChannelEndsSoon(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		off, back bool // all friends
+		within    time.Duration
+	}{
+		"among friends that stayed on": {false, false, 40 * time.Second},
+		"after a blackout":             {true, true, 30 * time.Second},
+		"with every friend off":        {true, false, 4 * time.Minute},
+	} {
+		for seed := range 4 {
+			v := newVillage(t, seed)
+			v.runBusy(2*time.Minute, (*village).chat)
+			v.Kill(v.home)
+			for i := 0; c.off && i < villagers-1; i++ {
+				v.Kill(v.friend(i))
+			}
+			v.Run(time.Minute)
+			for i := 0; c.back && i < villagers-1; i++ {
+				v.Start(v.friend(i))
+			}
+			if took := v.timeStart(); took > c.within {
+				t.Errorf("%s, seed %d: it took %s", name, seed, took)
+			}
 		}
 	}
 }

@@ -23,6 +23,7 @@ type (
 	Reading  = copies.Reading
 	Peek     = copies.Peek
 	Passages = copies.Passages
+	Medium   = copies.Medium
 )
 
 // Constants.

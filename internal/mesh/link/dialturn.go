@@ -24,9 +24,32 @@ func (l *Link) Want() {
 	}
 }
 
+// firstDials are enough to reach most friends that are on, even if the channel loses some frames.
+const firstDials = 3
+
+// Untried reports whether the link is down, and shares a radio channel on which its first dials have yet to get their turns.
+func (l *Link) Untried() bool {
+	if l.radio == nil || l.state.InCircuit() || l.turns.dials >= firstDials {
+		return false
+	}
+	return l.set.mediumOf(l.radio).links > 1
+}
+
 // wanted reports whether somebody waits for the link's next dial.
 func (l *Link) wanted() bool {
 	return l.turns.wantedDials > 0 || l.session != nil && (len(l.session.unacked) > 0 || l.pressing())
+}
+
+// goesFirst is true of a wanted link, unless its friend seems to be off and others have yet to be tried.
+func (l *Link) goesFirst() bool {
+	if l.handshake.dials >= wantedDials {
+		for other := range l.set.All() {
+			if other.radio == l.radio && other.Untried() {
+				return false
+			}
+		}
+	}
+	return l.wanted()
 }
 
 // onlyByRadio reports whether the friend has no other kind of address.
@@ -50,7 +73,7 @@ func (l *Link) mayDial(now time.Duration, to Endpoint) (again time.Duration, may
 	if !l.affordsDial(now, to, now-l.turns.dialledAt) {
 		return now + steadyRedial, false
 	}
-	l.turns.wantedDials = max(0, l.turns.wantedDials-1)
+	l.turns.dials, l.turns.wantedDials = l.turns.dials+1, max(0, l.turns.wantedDials-1)
 	l.turns.dialledAt, m.dialledAt, m.draw = now+1, now+1, 0
 	l.spaceTries(now, m, l.handshake.dials >= wantedDials || l.handshake.dials >= eagerDials && !l.wanted())
 	return now, true
@@ -87,7 +110,7 @@ func (l *Link) dialTurn(now time.Duration, m *medium) time.Duration {
 		return max(m.opensAt(), l.turns.dialledAt+m.timeout(now)) // the knock may have crossed that dial
 	}
 	at := max(m.dialAt, m.opensAt())
-	if l.wanted() {
+	if l.goesFirst() {
 		return at
 	}
 	if m.draw == 0 {
@@ -119,5 +142,5 @@ func (l *Link) dialTurn(now time.Duration, m *medium) time.Duration {
 
 // dialsBefore takes the link that has waited longest, and first one that needs no knock.
 func (l *Link) dialsBefore(other *Link) bool {
-	return l.wanted() || l.turns.dialledAt < other.turns.dialledAt || l.turns.dialledAt == other.turns.dialledAt && l.leads() && !other.leads()
+	return l.goesFirst() || l.turns.dialledAt < other.turns.dialledAt || l.turns.dialledAt == other.turns.dialledAt && l.leads() && !other.leads()
 }

@@ -196,13 +196,17 @@ func (g *Guard) Advance(now time.Duration) {
 
 // opensAt is when a start ends, if no further friend is heard.
 func (g *Guard) opensAt() time.Duration {
-	switch {
+	at := max(g.openAt, g.dialsEnd())
+	switch fs := g.friends; {
 	case g.roster.those(func(f *friend) bool { return !f.met }) == 0:
 		return 0
-	case g.friends.heard && g.roster.those(func(f *friend) bool { return !f.met && f.up }) == 0:
-		return max(g.proofAt, min(g.openAt, g.friends.heardAt+openAfterAnswer))
+	case !fs.heard || fs.lagging:
+	case g.roster.those(func(f *friend) bool { return !f.met && f.up }) == 0:
+		at = min(at, fs.heardAt+openAfterAnswer)
+	default:
+		at = min(at, max(g.openAt, fs.heardAt+openAfterBoot))
 	}
-	return max(g.proofAt, g.openAt)
+	return max(g.proofAt, at)
 }
 
 // seekStragglers has the last few friends that a start waits for asked through the mesh, since only their links may be
