@@ -152,4 +152,28 @@ One of six friends on an ideal channel of 9.6 kbit/s reads a letter, and is put 
 | One minute | 0 | 14.8; 5.3 | 13 to 16% |
 | **That long only while the node keeps writing** | 0 | 18.6; 8.8 | 8 to 10% |
 
-**Open.** With four of the five friends off, 7 of 8 seeds still repeat, where 0c78beb7 had none. The likely cause is that the node opens 10 s after its start, while its dials take turns. A node that is busy until it goes off also leaves its marks late.
+With four of the five friends off, 7 of 8 seeds still repeated, where 0c78beb7 had none. That had four causes.
+
+| Cause | Now | Repeats of 8 without it |
+|---|---|---|
+| The node opened 10 s after its boot, and its first dial often left later than that. | It waits until each friend has had three dials, for five minutes at most. | 7 |
+| A node that kept writing held its marks back, even on an empty channel. | They wait a minute, and four times `MediumWait` more. | 5, with a busy node |
+| On a crowded channel, the first friend to answer may know nothing of the last minutes. | An answer that is behind the node's own disk does not end the wait. | 3, with an image of 90 s |
+| Mail for a friend that is off took every dial, so the others were never tried. | After eight dials it lets untried links go first. | None, but a lone start ran into its bound |
+
+| Eight friends at 5.5 kbit/s, seeds 11 to 13 | First text, s | Idle % | Texts a minute with one under way: ideal; with collisions | Control traffic at 5.5 texts a minute, ideal |
+|---|---|---|---|---|
+| Before | 4.7 to 6.7 | 0.7 to 1.0 | 18.6; 9.1 | 8 to 9% |
+| Marks after a minute, whatever the load (one seed) | | | 14.8; 5.5 | |
+| **As above** | 4.7 to 6.7 | 0.6 to 0.9 | 18.5; 9.1 | 11 to 12% |
+
+The price is in restarts. A node with five friends that are all off opens after three minutes. The rows below are of eight friends that were writing until they went off, on the default channel, and give the first text of eight seeds.
+
+| | All restart, s | One restarts, s |
+|---|---|---|
+| Before | 12 to 21 | 15 to 196, median 82 |
+| An answer that lags never ends the wait | 29 to 560 | 43 to 212 |
+| **It does if that friend has restarted too** | 12 to 28 | 36 to 148, median 116 |
+| The same, and the others are asked through the mesh | 12 to 28 | 43 to 212, median 124 |
+
+One signed mark that all friends overhear would cost a frame a minute at any load. It needs a packet outside the links' sessions, and was not built. So on a crowded channel, an image that is younger than the marks goes unnoticed if the friends with the latest copies are off, or if another that has restarted answers first.

@@ -99,4 +99,14 @@ A second reader narrowed the third to boots that began after the image was made.
 
 Of seeds 20,000 to 23,999, 14 failed (simulated). Two are the open loss below. The other twelve are verdicts on mail: seven late, three that never settle, and two that are `unconfirmed` long before their deadline, after a damaged disk at one end and a lost one at the other. Those are not traced.
 
-**Still open:** after a fork, a catch-up drops the batches that follow a hole, to protect the order of letters. Rows in them need no such care, but go too (seeds 20132 and 22232). Keeping them is a change to mail's rules, and so needs the model first.
+## Rows past a hole in a fork
+
+After a fork, a catch-up dropped the batches that follow a hole, and with them the rows of every table (seeds 20132 and 22232). The rule dated from a join that dropped a letter which the other branch had passed.
+
+| Option | Result |
+|---|---|
+| Keep those batches for the tables alone | Not built. A term would need one more set of marks, and a letter that was confirmed there would still be lost. |
+| **Delete the rule** (chosen) | A join now keeps every letter, so the model needs it nowhere. A hole in a branch is like any other: with no doubt, the verdicts past it do not count. |
+
+Two places had relied on it. What a trim carries past a hole was called unsafe above the highest whole place of the term, which may now lie on the other branch. And a branch whose boot's first record lay in the hole was split into one branch for each batch.
+Both seeds now pass. 1,500 seeds of `--aim disks` from 20,000 had no loss or wrong answer, and their five late ones fail with the rule too (simulated).
