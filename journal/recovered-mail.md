@@ -96,12 +96,17 @@ The judge had allowed a second `unconfirmed` after any lost disk. Once it demand
 The cursor had named letters by number, and a letter that is lost whole, or lies on a lost branch, gets a new number when its client repeats the key.
 Names now go by id, and are dropped once the outcome is listed. So a name means that the last word on that id was `unconfirmed`, and to skip another is always right. That also removed the outbox's table of first numbers.
 
-## Two marks that no fault explained
+## Marks that no fault explained
 
 - **Seed 7002441.** Damage at a node and at its friend took the record of a term. The catch-up kept that term's entry as one that had turned up late, and a letter that was taken afterwards counted as having passed it.
   The model counts only what was listed while the entry was missing, and the code now does too.
 - **Seed 1490412857.** A sender went back to an image, and gave its next letter a lower number than one that its destination had lost. When that one came back, the wrong letter of the two was marked.
   A first guess was that the mark was right, since an image hides the order. But the same cause let the late letter come out of order with no mark. Of two such letters, the one that was taken in the later term now counts as the later.
+- **Seed 689000093 of `apps`, at bbf394a1.** Damage took the record of a term again, so all its entries counted as late. Any entry that had been freed past one was then taken for a later letter that might have overtaken it. Programs with people free out of turn, which is why only this aim showed it.
+  That doubt now needs some record that was made while the entry was missing. And what a term's own trim has carried, that term cannot have lacked. Over 120 dice of that trial, 3 had such a mark before, and none after.
+  The other way was to have the judge accept a lost record of a term as a cause. But the node has the facts, and the model already counts only what was listed while the entry was missing.
+- **Seed 764001485 of `apps`, at 99581a92.** A node lost a whole term unawares, and took a new letter just before a cursor showed that. The entry sorted before the cursor's place in the lost term, so the reader might have had it.
+  A node runs one boot at a time, so a letter that is younger than this boot is newer than all of that term. It is no longer marked.
 
 ## Wrong guesses
 

@@ -61,3 +61,27 @@ func loseATermThatACursorKnows(t *testing.T, read bool, state string) {
 	w.become(resumption, "delivered", w.write(0, "m3")...)
 	r.gets(append(had, "m3")...)
 }
+
+// The clinic takes a new letter before the cursor shows that a term is lost. Its entry sorts before what the reader had there.
+func TestALetterFromAfterTheStartIsNotMarkedForACursorFromALostTerm(t *testing.T) {
+	t.Parallel()
+	w := twoTowns(t, 1, 1, 10_000)
+	w.IgnoreOutcomes("clinic")
+	r := &reader{towns: w}
+	w.try("clinic", labelled("clinic", "m1", 0))
+	w.covered("clinic")
+	w.Kill("c1")
+	w.wipeTogether("clinic")
+	w.Run(time.Second)
+	if err := w.GiveUp("clinic", "c1"); err != nil {
+		t.Fatal(err)
+	}
+	w.Run(resumption)
+	w.try("clinic", labelled("clinic", "alone", 0))
+	r.gets("alone")
+	w.wipeTogether("clinic")
+	w.Start("c1")
+	w.Run(resumption)
+	w.try("clinic", labelled("clinic", "m2", 0))
+	r.gets("alone", "m1 (recovered)", "m2")
+}

@@ -42,3 +42,15 @@ func TestACursorKnowsALetterWhoseSecondEntryIsLostWithItsCatchUp(t *testing.T) {
 		}
 	}
 }
+
+// Damage at both of two friends takes the record of a term, whose entries are then kept as if they had turned up late.
+// Which records it takes goes by the run's seed, and about one in forty shows it.
+func TestMailThatOnlyOutlivedTheRecordOfItsTermIsNotMarked(t *testing.T) {
+	long.Test(t)
+	trial := NewTrial(689000093, AtApps)
+	for _, trial.Seed = range []uint64{38, 44, 53} {
+		if r := trial.Run(); fails(r) {
+			t.Error(r)
+		}
+	}
+}

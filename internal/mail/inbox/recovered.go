@@ -78,9 +78,9 @@ func (in *Inbox) findDisplacedOfOne(taken []*verdict) {
 		if highest = mark.Max(highest, in.turnOf(v)); !v.unread || !spliced && highest == in.turnOf(v) {
 			continue
 		}
-		d := displaced{forgotten: spliced && v.number.Less(v.from.oldest)}
+		d := displaced{forgotten: spliced && v.number.Less(v.from.oldest) && in.log.Past.WentOnWithout(v.Key)}
 		for at, list := range stretches {
-			if later := in.firstFrom(v, list); later != nil && at != own && !at.cameAfter(own) {
+			if later := in.firstFrom(v, list); later != nil && at != own && !at.cameAfter(own) && !in.log.Past.Carried(at.term, v.Key) {
 				d.by = append(d.by, later.Item)
 			}
 		}
@@ -129,6 +129,13 @@ func (in *Inbox) recovered(v *verdict, brought, reader, acked *feed.Trail) bool 
 	}
 	return slices.ContainsFunc(d.by, had) || d.forgotten && v.Key.Less(mark.Max(acked.Ceiling(), in.goneTo)) ||
 		!reader.KnownFrom(in.log, v.Key) || !acked.KnownFrom(in.log, v.Key)
+}
+
+// isOfThisBoot reports whether a letter was written since the node started, and has not been missing. Whatever a reader
+// had in an earlier boot is then older, even if that was in a later term which the log has lost.
+func (in *Inbox) isOfThisBoot(now time.Duration, v *verdict, m *mail.Message) bool {
+	_, displaced := in.displaced[v]
+	return v.Key.Boot == in.log.Boot() && m.Age < in.log.Uptime(now) && m.AgeIs != wire.AtLeast && !displaced && !in.spliced(v)
 }
 
 // straddles reports whether an entry's letter may be older than the last catch-up. If all records of this term

@@ -132,6 +132,31 @@ func (t *Term) Lacked(in mark.Term, key mark.Mark) bool {
 	return key.Term < in && slices.ContainsFunc(t.tails, func(late tail) bool { return late.since <= in && in < late.in && late.has(key) })
 }
 
+// Carried reports whether a late trim of a term has brought a key of an earlier one, which that term had from its start.
+func (t *Term) Carried(in mark.Term, key mark.Mark) bool {
+	return key.Term < in && slices.ContainsFunc(t.tails, func(late tail) bool { return late.holes != nil && late.Term == in && late.has(key) })
+}
+
+// WentOnWithout reports whether the log may have records that were made while a key that turned up late was missing.
+// It has none if the key only outlived the record of its term, and came back in the next catch-up.
+func (t *Term) WentOnWithout(key mark.Mark) bool {
+	keptIn, unplaced := t.Late(batch.MarkOf(key))
+	return unplaced || len(t.ends) == 0 || key.Term < t.ends[0].term || t.forks.count(key.Term) > 0 ||
+		slices.ContainsFunc(t.ends, func(e end) bool {
+			return key.Term < e.term && (e.term < keptIn || e.stray) && e.place > 0 && !t.Carried(e.term, key)
+		})
+}
+
+// KnewAsMuch reports whether the log, when it made a mark, had each earlier record that it had at a later mark.
+func (t *Term) KnewAsMuch(m, later mark.Mark) bool {
+	inLine := func(id mark.Term) bool { return id == t.ID || t.descends(id) }
+	regained := func(late tail) bool {
+		return m.Term < late.in && late.in <= later.Term && (late.Term < m.Term || len(late.holes) > 0 && late.holes[0].Term < m.Term)
+	}
+	return t.Key(m).Less(t.Key(later)) && t.forks.count(m.Term) == 0 &&
+		(m.Term == later.Term || inLine(m.Term) && inLine(later.Term) && !slices.ContainsFunc(t.tails, regained))
+}
+
 // descends reports whether the log has come from a term, so that its tails say all that was missing there.
 func (t *Term) descends(from mark.Term) bool {
 	if len(t.ends) == 0 || from < t.ends[0].term { // of earlier releases

@@ -29,3 +29,52 @@ func TestALogKnowsWhatAReaderHadOnlyWhereALateStretchIsWhole(t *testing.T) {
 		})
 	}
 }
+
+// Term 4 has kept a late stretch of term 2, whose trim carried place 1 of term 1.
+func TestTheLogWentOnWithoutALateKeyOnlyInATermThatLackedIt(t *testing.T) {
+	own, carried := mark.Mark{Term: 2, Place: 5}, mark.Mark{Term: 1, Place: 1}
+	for name, c := range map[string]struct {
+		third    end
+		unplaced bool
+		wentOn   bool
+	}{
+		"nothing was written in between": {end{term: 3}, false, false},
+		"a term in between has records":  {end{term: 3, place: 1}, false, true},
+		"a later term began without it":  {end{term: 5, place: 1, stray: true}, false, true},
+		"it may be from an image":        {end{term: 3}, true, true},
+	} {
+		stretch := mark.Run{Mark: mark.Mark{Term: 2, Place: 1}, Last: 9}
+		term := Term{ID: 6, horizon: horizon{
+			ends:  []end{{term: 1}, {term: 2, place: 9, stray: true}, c.third},
+			tails: []tail{{Run: stretch, holes: mark.Set{{Mark: carried, Last: 1}}, in: 4, unplaced: c.unplaced}, {Run: stretch, in: 4, unplaced: c.unplaced}},
+		}}
+		if term.WentOnWithout(own) != c.wentOn || term.WentOnWithout(carried) != c.wentOn {
+			t.Errorf("%s: it went on without its own: %v, and the carried one: %v", name, term.WentOnWithout(own), term.WentOnWithout(carried))
+		}
+	}
+}
+
+func TestAnEarlierTermKnewAsMuchUnlessOlderRecordsCameBackInBetween(t *testing.T) {
+	m, later := mark.Mark{Term: 2, Place: 5}, mark.Mark{Term: 4, Place: 5}
+	late := func(of, in mark.Term) []tail {
+		return []tail{{Run: mark.Run{Mark: mark.Mark{Term: of, Place: 7}, Last: 9}, in: in}}
+	}
+	for name, c := range map[string]struct {
+		tails []tail
+		stray bool
+		forks branches
+		knew  bool
+	}{
+		"nothing came late":                {knew: true},
+		"older records came in between":    {tails: late(1, 3)},
+		"older records came only after it": {tails: late(1, 5), knew: true},
+		"more of its own term came":        {tails: late(2, 3), knew: true},
+		"the log has not come from it":     {stray: true},
+		"it has forked":                    {forks: branches{{term: 2, place: 9}}},
+	} {
+		term := Term{ID: 5, forks: c.forks, horizon: horizon{ends: []end{{term: 1}, {term: 2, stray: c.stray}, {term: 3}, {term: 4}}, tails: c.tails}}
+		if term.KnewAsMuch(m, later) != c.knew || term.KnewAsMuch(later, m) {
+			t.Errorf("%s: it knew as much: %v", name, !c.knew)
+		}
+	}
+}

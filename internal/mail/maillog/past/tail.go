@@ -169,10 +169,10 @@ func (c *Choice) noteCarried(late []*Finding, fills func(*Finding) bool) {
 	}
 }
 
-// noteLate adds marks that a batch has brought to the proposal's tail for all that went missing in the same term.
+// noteLate adds marks that a batch has brought to the proposal's tail for all that one term has brought, and that went missing in the same term.
 func (c *Choice) noteLate(batch, marks mark.Run, since mark.Term) {
 	tails := &c.Proposal.tails
-	i := slices.IndexFunc(*tails, func(t tail) bool { return t.holes != nil && t.since == since })
+	i := slices.IndexFunc(*tails, func(t tail) bool { return t.holes != nil && t.since == since && t.Term == batch.Term })
 	if i < 0 {
 		i, *tails = len(*tails), append(*tails, tail{Run: batch, since: since, in: c.Proposal.ID})
 	}
