@@ -37,7 +37,7 @@ Now every node that the field reaches tells it once, and five of five runs held.
 Conflicts are saved in the cache, like the keys in use. Every node has them, so friends bring back what one loses.
 
 **A wrong guess:** that a node which has lost its cache has no key in use either, and so waits. The other home's datagram can come before the friend's gossip, and its key then counted as used. In 5 of 40 simulations of one lost disk, the waiting letter went to that home.
-Now each conflict that concerns a node is a row in its log, with the keys that it keeps to. That also spares it the wait. A node that was off when the conflict was found has no row, and 2 of 60 such runs still failed.
+Now each conflict that concerns a node is a row in its log, and the log also says which keys it keeps to. That also spares it the wait. A node that was off when the conflict was found has no row, and 2 of 60 such runs still failed.
 So a datagram that is only put by binds to no key, and a node that has just started hears no mail for 3 s once a friend shows conflicts that it lacks. Then 500 of 500 held, with up to 30% loss.
 
 ## A pin for each correspondent
@@ -53,6 +53,10 @@ So the log has a pin for each name that the node has exchanged mail with: its ID
 
 With `ask_first = false`, a first letter can be bound before the key is found. Its note is then written again with the pin, which costs that one letter a round trip to a friend.
 The keys in the cache of 0c78beb7 are pinned at the upgrade. If that cache is lost before, no disk knows which home it was.
+
+A conflict's row at first had the certificate in use as well, so the log said twice which home it was. Now the row is only the proof, and a key that is in use when a conflict is found gets its pin then.
+That costs one case. If three homes hold a name, the proof may lack the pinned one. After a lost cache the node then waits, with its warning, until the name is replaced.
+A row that a failing disk refused used to wait for the next opening. It is now written as soon as the disk works.
 
 **Two wrong guesses.** The inbox first wrote the pin after the entry. Patches take an entry to end its batch, so the first body from each name went back to its relay whole.
 And the first test passed its check of the wrong home with no pins too: the first home's friend had its card, and so proved the conflict to all.

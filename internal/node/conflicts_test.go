@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/state"
 )
 
 // withNamesake has not run yet. The node that the lab calls second has the name of first.
@@ -279,4 +281,28 @@ func TestANodeThatLosesItsDiskKeepsToItsHomeThoughNobodyKnowsOfTheOther(t *testi
 			}
 		})
 	}
+}
+
+func TestAConflictThatIsFoundWhileTheDiskFailsIsStoredOnceThatIsMended(t *testing.T) {
+	t.Parallel()
+	const clinic = "n5"
+	net := withNamesake(t, sim.Options{Seed: 1}, "n0", "n11", line(12)...)
+	net.Cut("n7", "n8")
+	net.Run(2 * time.Minute)
+	deliver(t, net, clinic, "n0", 10*time.Second)
+	net.SetDiskFailing(clinic, true)
+	net.Do(clinic, func(n *node.Node, now time.Duration) { readers.Of(n).Add(now, "pager", func(error) {}) }) // the first write to fail
+	net.Run(10 * time.Second)
+	net.Restore("n7", "n8")
+	if !net.RunUntil(time.Minute, func() bool { return warnedOf(net, "n0", clinic) }) {
+		t.Fatal("the clinic is not warned")
+	}
+	net.Run(10 * time.Second)
+	net.SetDiskFailing(clinic, false)
+	net.Run(time.Minute)
+	net.Do(clinic, func(n *node.Node, now time.Duration) {
+		if rows, err := n.Rows(now, state.Key{Table: &state.Table{ID: state.KeyChoices}}); len(rows) != 1 {
+			t.Errorf("its log has %d conflicts; %v", len(rows), err)
+		}
+	})
 }

@@ -13,6 +13,6 @@ const (
 	People
 	// Tallies has the answers to roll calls.
 	Tallies
-	// KeyChoices says which keys the node keeps to, for each name that two nodes hold.
+	// KeyChoices has the proof of each name that two nodes hold. The name's pin says which of them the node keeps to.
 	KeyChoices
 )

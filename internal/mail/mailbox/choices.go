@@ -1,16 +1,16 @@
 package mailbox
 
 import (
-	"bytes"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mesh/post"
 	"harborline.example/voltmesh/internal/state"
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// choiceTable has a [post.Choice] under each name. A row stays once a notice has settled it, and then changes nothing.
+// choiceTable has an [identity.Conflict] under each name. A row stays once a notice has settled it, and then changes nothing.
 // Past the quota, only the cache and friends keep a conflict.
 var choiceTable = &state.Table{ID: state.KeyChoices, Class: state.Reserved, NoTexts: true, Quota: state.Quota{Rows: 256, Bytes: 256 << 10, Tombstones: 1}}
 
@@ -31,7 +31,8 @@ func (b *Box) restoreChoices(now time.Duration) {
 		return
 	}
 	for row, err := range b.state.Scan(state.Key{Table: choiceTable}, "") {
-		if c, damage := post.ParseChoice(row.Value); err == nil && damage == nil {
+		r := wire.NewReader(row.Value)
+		if c := identity.ReadConflict(r); err == nil && r.Close() == nil {
 			b.choices.Restore(c)
 		}
 	}
@@ -47,16 +48,20 @@ func (b *Box) restoreChoices(now time.Duration) {
 	b.notedChoices = 0
 }
 
-// noteChoices keeps the keys in a row though the office has forgotten them, as it does a correspondent's after many others.
+// noteChoices stores each conflict, after the pin of the side that the node keeps to. It waits while the disk takes no writes.
+// Any other refusal is that of the quota, or closes the log, and each opening starts again.
 func (b *Box) noteChoices(now time.Duration) {
-	if b.choices == nil || b.notedChoices == b.choices.ChoiceChanges() {
+	if b.choices == nil || b.notedChoices == b.choices.ChoiceChanges() || b.log.Failing() {
 		return
 	}
 	b.notedChoices = b.choices.ChoiceChanges()
 	for _, c := range b.choices.Choices() {
-		put := state.Put{Key: state.Key{Table: choiceTable, Name: string(c.Conflict.Name())}, Value: c.Append(nil)}
-		if row, found, _ := b.state.Get(put.Key); !found || c.Used != nil && !bytes.Equal(row.Value, put.Value) {
-			b.state.Commit(now, state.Change{Put: []state.Put{put}}, func(error) {}) // the next opening tries again
+		if b.outbox.Pins.Lacks(c.Name()) {
+			b.outbox.Pins.Write(now, c.Name())
+		}
+		key := state.Key{Table: choiceTable, Name: string(c.Name())}
+		if _, found, _ := b.state.Get(key); !found {
+			b.state.Commit(now, state.Change{Put: []state.Put{{Key: key, Value: c.Append(nil)}}}, func(error) {})
 		}
 	}
 }

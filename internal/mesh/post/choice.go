@@ -4,24 +4,19 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // A node that has lost its cache can hear one of a name's two homes before a friend has told it of the conflict again. It would
-// then keep to that home, whichever it had written to. So mail stores each choice in its log, and gives it back before it opens.
+// then keep to that home, whichever it had written to. So mail stores each conflict that concerns it in its log, and gives it
+// back before it opens. The name's pin says which side the node keeps to, and with no pin it keeps to neither.
 
-// A Choice is a conflict that concerns the node, and the keys that it keeps to.
-type Choice struct {
-	Conflict identity.Conflict
-	Used     *identity.Certificate // nil if it uses neither
-}
-
-// A ChoiceOffice lets mail keep the choices.
+// A ChoiceOffice lets mail keep the conflicts and the pins.
 type ChoiceOffice interface {
-	// ChoiceChanges rises whenever Choices may give another result.
+	// ChoiceChanges rises whenever Choices, or the KeyOf one of their names, may give another result.
 	ChoiceChanges() int
-	Choices() []Choice
-	Restore(Choice)
+	// Choices returns the conflicts that concern the node.
+	Choices() []identity.Conflict
+	Restore(identity.Conflict)
 	// ApplyPins follows the last Restore. It returns the names whose datagrams so far may be another home's, and those whose
 	// keys an earlier release has used.
 	ApplyPins() (doubted, inherited []identity.Name)
@@ -35,54 +30,29 @@ type ClosingUser interface {
 	TakesMail(now time.Duration) bool
 }
 
-// Append encodes the choice.
-func (c Choice) Append(b []byte) []byte {
-	if b = c.Conflict.Append(b); c.Used != nil {
-		b = c.Used.Append(b)
-	}
-	return b
-}
-
-// ParseChoice decodes one. It checks no signature.
-func ParseChoice(data []byte) (c Choice, err error) {
-	r := wire.NewReader(data)
-	if c.Conflict = identity.ReadConflict(r); r.Len() > 0 {
-		if c.Used = new(identity.ReadCertificate(r)); c.Used.Name != c.Conflict.Name() {
-			r.Fail()
-		}
-	}
-	return c, r.Close()
-}
-
 // ChoiceChanges implements [ChoiceOffice].
 func (s *Service) ChoiceChanges() int {
 	return s.self.Notices.AddedConflicts() + len(s.refused) + s.cardsTaken
 }
 
 // Choices implements [ChoiceOffice].
-func (s *Service) Choices() (all []Choice) {
+func (s *Service) Choices() (all []identity.Conflict) {
 	for _, name := range s.proven() {
-		var c Choice
-		c.Conflict, _ = s.self.Notices.Conflict(name.ID())
-		if p := s.known(name.ID()); p != nil {
-			c.Used = new(p.Certificate)
-		}
+		c, _ := s.self.Notices.Conflict(name.ID())
 		all = append(all, c)
 	}
 	return all
 }
 
-// Restore implements [ChoiceOffice]. A friend's card still comes first, as it does before the cache.
-func (s *Service) Restore(c Choice) {
-	name := c.Conflict.Name()
-	if s.relay.ReportConflict(c.Conflict); !s.inConflict(name.ID()) { // a notice has settled it
+// Restore implements [ChoiceOffice]. The log comes before the cache, and a friend's card before both.
+func (s *Service) Restore(c identity.Conflict) {
+	name := c.Name()
+	if s.relay.ReportConflict(c); !s.inConflict(name.ID()) { // a notice has settled it
 		return
 	}
-	if p := s.known(name.ID()); p != nil && c.Used != nil && p.Keys.Exchange == c.Used.Keys.Exchange {
-		return
-	}
-	if s.Forget(name); c.Used != nil {
-		s.choose(*c.Used)
+	used, _ := s.KeyOf(name)
+	if key, pinned := s.pinned(name); !s.hasCard(name) && (!pinned || key != used) {
+		s.Forget(name)
 	}
 }
 

@@ -26,10 +26,15 @@ type PinningUser interface {
 
 func (s *Service) pinned(name identity.Name) (KeyHint, bool) {
 	user, ok := s.User.(PinningUser)
-	if !ok || s.self.Notices.Of(name) != nil || name == s.self.Certificate.Name || s.relay.Links.Find(name.ID()) != nil {
+	if !ok || s.self.Notices.Of(name) != nil || s.hasCard(name) {
 		return 0, false
 	}
 	return user.Pinned(name.ID())
+}
+
+// hasCard is true of the node itself and of its friends.
+func (s *Service) hasCard(name identity.Name) bool {
+	return name == s.self.Certificate.Name || s.relay.Links.Find(name.ID()) != nil
 }
 
 // breaksPin reports whether a genuine certificate has another key than the pin of its name. The status then warns of the name.
