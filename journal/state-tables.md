@@ -33,6 +33,16 @@ That alone would bring back lines that were erased on an image. One more fact cl
 A second reader added that the boot of which an image was made is older than all that run on that image, which any later boot can tell.
 What is left needs an image, a deletion on it, and a restart before the friends are heard. Rows that only a later boot of the lost branch had are then kept. The node cannot tell this from two disks in turn, and there the deletion would take later mail.
 
+## Removing what is not in hand
+
+A reader that only a given-up friend knew could not be removed, and came back with that friend. A removal by name now always leaves its tombstone, and then says that there is no such name, as before.
+Writing it only when the log is known to lack something was not chosen, since a node on an image does not know. The price is that a mistyped name takes a tombstone. Once there are too many, such a removal writes nothing.
+
+People had the same fault, but a person's tombstone needs her tray, which only the missing row has. So the name gets a tombstone of its own. An opening that finds her row older than that removes her, with a deletion that has the same stamp.
+To delete the row itself would have listed her mail under a stand-in name, and a deletion as of the opening would take mail from after the call. If the name has been given again by then, the later row hides hers, and her mail does get a stand-in name.
+
+Tallies have no removal by name. Their rows are dropped with their alert. The search's programs now take "no such name" as a removal that binds the node.
+
 ## Why tombstones stay bounded
 
 None is forgotten with time or for lack of room. One ends only when a later one covers all that it does, so deleting a person replaces all of hers, and deleting a name again replaces the last.

@@ -17,6 +17,10 @@ func (x *index) newStamp(head mark.Mark) stamp {
 
 func (x *index) composeDeletion(r Range, head mark.Mark) *deletion {
 	d := &deletion{span: r.span, stamp: x.newStamp(head), purges: r.purges()}
+	if r.like != nil {
+		d.stamp = *r.like
+		return d
+	}
 	if !r.asOf.None() { // in those formats, earlier terms are lower
 		earlier, _ := slices.BinarySearch(x.terms, r.asOf.Term)
 		d.stamp = stamp{at: r.asOf, terms: x.terms[:earlier:earlier]}

@@ -1,6 +1,7 @@
 package programs
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +29,10 @@ func (p *program) addPerson(n *node.Node, now time.Duration) {
 func (p *program) mayHave(tray mail.Tray) { p.change(trayFact(tray), there) }
 
 func (p *program) removePerson(n *node.Node, now time.Duration) {
-	if person, err := n.People().Find(now, draw.OneOf(p.dice, personNames...)); err == nil {
+	who := draw.OneOf(p.dice, personNames...)
+	if person, err := n.People().Find(now, who); errors.Is(err, mail.ErrNoSuchPerson) {
+		n.People().RemoveAbsent(now, who, confirmedBy(err, p.change(nameFact(who), absent)))
+	} else if err == nil {
 		name, tray := p.change(nameFact(person.Name), absent), p.change(trayFact(person.Tray), absent)
 		readers.Of(n).Upgrade(now)
 		n.People().Remove(now, person, nil, func(err error) { name(err); tray(err) })

@@ -38,7 +38,17 @@ func (p *program) addReader(n *node.Node, now time.Duration) {
 
 func (p *program) removeReader(n *node.Node, now time.Duration) {
 	name := draw.OneOf(p.dice, readerNames...)
-	p.readers(n).Remove(now, name, p.change(readerFact(name), absent, readers.ErrNoSuchReader))
+	p.readers(n).Remove(now, name, confirmedBy(readers.ErrNoSuchReader, p.change(readerFact(name), absent)))
+}
+
+// confirmedBy is for a removal, which binds the node even if that has nothing of the name.
+func confirmedBy(noSuchName error, done func(error)) func(error) {
+	return func(err error) {
+		if errors.Is(err, noSuchName) {
+			err = nil
+		}
+		done(err)
+	}
 }
 
 // readings are what one reader was shown, and what it could have been.
