@@ -32,14 +32,7 @@ func loseATermThatACursorKnows(t *testing.T, read bool, state string) {
 		w.Kill("home")
 	}
 	r.gets(had...)
-	w.Kill("c1")
-	w.wipeTogether("clinic")
-	w.Run(time.Second)
-	if err := w.GiveUp("clinic", "c1"); err != nil {
-		t.Fatal(err)
-	}
-	w.Run(resumption)
-	w.try("clinic", labelled("clinic", "alone", 0))
+	w.goesOnAlone()
 	had = append(had, "alone")
 	r.gets(had...)
 	if w.wipeTogether("clinic"); read {
@@ -70,18 +63,23 @@ func TestALetterFromAfterTheStartIsNotMarkedForACursorFromALostTerm(t *testing.T
 	r := &reader{towns: w}
 	w.try("clinic", labelled("clinic", "m1", 0))
 	w.covered("clinic")
-	w.Kill("c1")
-	w.wipeTogether("clinic")
-	w.Run(time.Second)
-	if err := w.GiveUp("clinic", "c1"); err != nil {
-		t.Fatal(err)
-	}
-	w.Run(resumption)
-	w.try("clinic", labelled("clinic", "alone", 0))
+	w.goesOnAlone()
 	r.gets("alone")
 	w.wipeTogether("clinic")
 	w.Start("c1")
 	w.Run(resumption)
 	w.try("clinic", labelled("clinic", "m2", 0))
 	r.gets("alone", "m1 (recovered)", "m2")
+}
+
+// goesOnAlone has the clinic lose its disk, give up its only friend, and write to itself.
+func (w *towns) goesOnAlone() {
+	w.Kill("c1")
+	w.wipeTogether("clinic")
+	w.Run(time.Second)
+	if err := w.GiveUp("clinic", "c1"); err != nil {
+		w.t.Fatal(err)
+	}
+	w.Run(resumption)
+	w.try("clinic", labelled("clinic", "alone", 0))
 }
