@@ -6,6 +6,6 @@
 |---|---|---|
 | 1490408208, 1490409201 | A sender is cut off, and restarts with its clock weeks ahead. The age is 18 s too low. | Passes, by a judge that excused more. |
 | 1490412099 | A destination's clock is set three times, with two power cuts. The age is 15 s too low. | The same. |
-| 1490412857 | An image at the sender, and a lost disk and a give-up at the destination. A letter is marked `recovered`. [The wrong one of two was marked](../recovered-mail.md#two-marks-that-no-fault-explained). | Fails too. |
+| 1490412857 | An image at the sender, and a lost disk and a give-up at the destination. A letter is marked `recovered`. [The wrong one of two was marked](../recovered-mail.md#marks-that-no-fault-explained). | Fails too. |
 
 Six seeds with couriers settle a failed letter 56 to 251 s after all that it needs is in reach. All ten are in `TestSeedsThatAreKnownToFail`. The 65 other late seeds were not sorted.
