@@ -262,7 +262,11 @@ func TestAnIDThatMayBeLostIsNotCalledUnheardOf(t *testing.T) {
 }
 
 func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
-	t.Parallel()
+	bothWays(t, "it restarts", missNothingOfALowerTerm)
+}
+
+// Only the boot that took the letter can tell that it is newer than the lost term.
+func missNothingOfALowerTerm(t *testing.T, restarts bool) {
 	w := twoTowns(t, 1, 1, 10_000)
 	w.Kill("c1")
 	w.lose("clinic", w.Wipe, func(identity.Name) { w.Wipe("c1"); w.Start("c1") }) // only after such a loss can a later term be lower
@@ -275,10 +279,14 @@ func TestACursorOfALostTermMissesNothingOfALowerOneThatCameLater(t *testing.T) {
 	w.each(w.Start, "clinic", "c1")
 	w.Run(resumption)
 	w.try("c1", labelled("clinic", "new", 0))
-	w.Run(resumption)
+	want := []string{"new"}
+	if w.Run(resumption); restarts {
+		w.lose("clinic")
+		want = recovered("new")
+	}
 	w.page(&cursor)
 	w.opens("clinic")
-	if read, err := w.page(&cursor); !slices.Equal(read, recovered("new")) {
+	if read, err := w.page(&cursor); !slices.Equal(read, want) {
 		t.Errorf("the reader went on with %q, %v", read, err)
 	}
 }
