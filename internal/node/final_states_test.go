@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -159,18 +160,66 @@ func TestExpiredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T)
 	}
 }
 
-func TestManyFinalStatesOutlastALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
-	knownissue.Expect(t, "Delivered or expired can be taken back")
-	w := twoTowns(t, 1, 1, 10_000)
+// backlogBehindAFullFriend has the clinic judge more letters than a mark can name. Every third has been cancelled.
+func backlogBehindAFullFriend(t *testing.T, letters int) (w *towns, ids []string) {
+	w = twoTowns(t, 1, 1, 10_000)
 	w.Kill("clinic")
-	ids := w.write(0, labels("m", 1, 100)...)
+	ids = w.write(200, labels("m", 1, letters)...)
+	for i := 0; i < len(ids); i += 3 {
+		w.cancels(ids[i])
+	}
 	w.leaveOnlyMarks("h1")
 	w.Start("clinic")
 	w.Run(resumption)
-	before := w.state(ids[99])
+	return w, ids
+}
+
+func (w *towns) states(ids []string) (states []string) {
+	for _, id := range ids {
+		states = append(states, w.state(id))
+	}
+	return states
+}
+
+func TestManyFinalStatesOutlastALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
+	bothWays(t, "restarted", func(t *testing.T, restarted bool) {
+		w, ids := backlogBehindAFullFriend(t, 100)
+		before := w.states(ids)
+		if !slices.Contains(before, "delivered") || !slices.Contains(before, "expired") {
+			t.Fatal(before)
+		}
+		if w.Kill("clinic"); restarted {
+			w.restart("home")
+			w.Run(resumption)
+		}
+		for range 2 {
+			w.lose("home", w.Wipe)
+			if after := w.states(ids); !slices.Equal(before, after) {
+				t.Fatalf("%v became\n%v", before, after)
+			}
+			w.Run(resumption)
+		}
+	})
+}
+
+func TestVerdictsThatWaitForAFullFriendHoldUpNothingAndEndOnceItHasRoom(t *testing.T) {
+	w, ids := backlogBehindAFullFriend(t, 100)
+	w.become(0, "pending", ids[98])
+	later := w.write(0, "later")[0]
+	w.become(resumption, "delivered", later)
+	list, _, err := w.Node("home").Outcomes(w.Now(), "", 1000)
+	if err != nil || list[len(list)-1].ID != later {
+		t.Fatal(list, err)
+	}
 	w.Kill("clinic")
-	w.lose("home", w.Wipe)
-	w.become(0, before, ids[99])
+	w.CutPower("home")
+	w.Start("home")
+	w.opens("home")
+	w.become(0, "pending", ids[98])
+	w.Disk("h1").SetFree(1 << 30)
+	for i, id := range ids {
+		w.become(2*resumption, []string{"expired", "delivered", "delivered"}[i%3], id)
+	}
 }
 
 func TestACancelledAlertIsNotPendingWhileItsOutcomeHasNoCopy(t *testing.T) {

@@ -35,7 +35,7 @@ func (o *Outbox) filled(more int) int {
 
 // memoryFor lets urgent mail go a sixteenth further. It overlooks so many letters.
 func (o *Outbox) memoryFor(urgent bool, overlooked int) bool {
-	share := max(o.filled(-overlooked), o.share(len(o.settling), 0)) // outcomes that wait for a friend cannot be shelved
+	share := max(o.filled(-overlooked), o.share(len(o.settling)+len(o.noted), 0)) // outcomes that wait for a friend cannot be shelved
 	return share < 16 || urgent && share < 17
 }
 

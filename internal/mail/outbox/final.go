@@ -21,7 +21,7 @@ func (o *Outbox) mayShow(to *destination, verdict letter.Verdict, key mark.Mark)
 
 // shown reports whether a letter has an outcome that clients may see.
 func (o *Outbox) shown(m *message) bool {
-	return m.final != nil && o.mayShow(m.to, m.verdict, m.final.Key)
+	return m.hasOutcome() && o.mayShow(m.to, m.verdict, m.final.Key)
 }
 
 // rowShown is shown for a row of the ledger.

@@ -20,7 +20,7 @@ func FuzzRecord(f *testing.F) {
 		number: number, tag: letter.Tag{1}, to: &destination{name: "b", era: 2, last: mark.Ticket{Mark: number, MAC: 9}},
 		verdict: letter.Taken, unsettled: &unsettled{accepted: time.Second, due: time.Hour, bound: true, era: 2},
 	}
-	for _, data := range [][]byte{m.encodeLetter([]byte("body")), m.encodeFinal(), encodeNote(kindLapse, number), encodeNote(kindStop, number), append(encodeNote(kindStanding, number), 2), m.era.Append(encodeNote(kindEra, number))} {
+	for _, data := range [][]byte{m.encodeLetter([]byte("body")), m.encodeFinal(notNeeded), encodeNote(kindLapse, number), encodeNote(kindStop, number), append(encodeNote(kindStanding, number), 2), m.era.Append(encodeNote(kindEra, number))} {
 		f.Add(data[0], data[1:])
 	}
 	m.shared, m.size = 7, 4

@@ -54,9 +54,9 @@ func (o *Outbox) replayReminder(record maillog.Record, m *message, r *wire.Reade
 func (o *Outbox) carryReminder(record maillog.Record, r *wire.Reader) []byte {
 	_, number := readNote(r, record.Mark)
 	m := o.byNumber[number]
-	if m == nil || m.final != nil || m.standIn != record.Mark {
+	if m == nil || m.hasOutcome() || m.standIn != record.Mark {
 		return nil
 	}
-	m.home = record.Home
+	m.moveTo(record.Home)
 	return m.encodeReminder()
 }

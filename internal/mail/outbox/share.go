@@ -12,7 +12,7 @@ import (
 func (o *Outbox) shareBodies(now time.Duration) {
 	lost := map[BodyID]bool{}
 	for number, m := range o.byNumber {
-		if m.shared == 0 || !m.pending() || m.bodiless {
+		if m.shared == 0 || !m.pending() || m.bodiless || m.isNoted() {
 			continue
 		}
 		shared, found := o.author.Shared(m.shared)

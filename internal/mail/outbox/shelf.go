@@ -216,15 +216,24 @@ func (s *shelf) hear(now time.Duration, d *destination, report letter.Report, a 
 	case v != letter.Refused && v != letter.Forgotten && v != letter.Unknown: // a sweep asks again
 		return
 	}
+	if verdict != abandoned && !o.log.Copier.CanName() { // a row has no place for the note of a verdict, so a sweep asks again
+		return
+	}
+	if s.settle(now, row, verdict); a.Crowded && len(s.recalled) == mostRecalled/2 { // the cancels name no oldest
+		o.tellSettled(now, d)
+	}
+}
+
+// settle takes a letter off the shelf.
+func (s *shelf) settle(now time.Duration, row int, verdict letter.Verdict) *message {
+	o := s.o
 	m := o.ledger.letter(row)
 	s.count(now, row, -1)
 	m.verdict = abandoned
 	if o.ledger.putFinal(row, m); verdict != abandoned { // that row stays, and the new one hides it
 		m.verdict, m.filed, m.unsettled = verdict, false, &unsettled{}
 		o.index(m)
-		o.writeFinal(now, m)
+		o.writeFinal(now, m, named)
 	}
-	if a.Crowded && len(s.recalled) == mostRecalled/2 { // the cancels name no oldest
-		o.tellSettled(now, d)
-	}
+	return m
 }

@@ -24,6 +24,8 @@ const delivered = 1
 const (
 	mostQuiet   = 8
 	mostSettled = 64
+	// Friends may each have other names from earlier boots, and none of those may be dropped.
+	mostRepeated = 8 * mostSettled
 )
 
 // gistBegins ends a list for earlier releases, which have met the format's guard by then.
@@ -82,7 +84,7 @@ type Settled struct {
 type deliveries []Settled
 
 func (d *deliveries) add(letter Settled) {
-	if len(*d) < mostSettled && !slices.Contains(*d, letter) {
+	if len(*d) < mostRepeated && !slices.Contains(*d, letter) {
 		*d = append(*d, letter)
 	}
 }
@@ -135,11 +137,16 @@ func (c *Copier) Settled() []Settled { return slices.Clone(c.friends.delivered) 
 // WatchOutcomes takes what reports whether a letter's outcome needs no gist any more.
 func (c *Copier) WatchOutcomes(lasts func(number mark.Mark) bool) { c.outcomeLasts = lasts }
 
-// NoteSettled is for a letter that a friend may hold, before its outcome is Safe.
-func (c *Copier) NoteSettled(number mark.Mark, verdict byte) {
+// CanName reports whether the marks have room for a further settled letter.
+func (c *Copier) CanName() bool {
 	d := &c.friends.delivered
 	for len(*d) > 0 && c.outcomeLasts != nil && c.outcomeLasts((*d)[0].Number) {
 		*d = (*d)[1:]
 	}
-	d.add(Settled{number, verdict})
+	return len(*d) < mostSettled
+}
+
+// NoteSettled has the marks name a letter that a friend may hold, from before its outcome is Safe until that has a copy.
+func (c *Copier) NoteSettled(number mark.Mark, verdict byte) {
+	c.friends.delivered.add(Settled{number, verdict})
 }
