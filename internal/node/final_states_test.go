@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 func TestDeliveredOutlastsALostDiskBehindAFriendWithRoomOnlyForMarks(t *testing.T) {
@@ -237,12 +237,51 @@ func TestACancelledAlertIsNotPendingWhileItsOutcomeHasNoCopy(t *testing.T) {
 }
 
 func TestMailToTheNodeItselfIsListedBehindAnOutcomeThatHasNoCopy(t *testing.T) {
-	knownissue.Expect(t, "The list of outcomes can wait for a friend")
-	w, _, _ := withheld(t, "fails", time.Hour)
-	id := w.accept(labelled("home", "to itself", 0)).ID
-	w.Run(resumption)
-	if list, _, err := w.Node("home").Outcomes(w.Now(), "", 10); len(list) != 1 || list[0].ID != id {
-		t.Error(list, err)
+	bothWays(t, "restarted", func(t *testing.T, restarted bool) {
+		w, waiting, mend := withheld(t, "fails", time.Hour)
+		lists := func(cursor string, ids ...string) string {
+			t.Helper()
+			w.Run(resumption)
+			list, next, err := w.Node("home").Outcomes(w.Now(), cursor, 10)
+			same := func(o mail.Outcome, id string) bool { return o.ID == id && o.State == mail.Delivered }
+			if err != nil || !slices.EqualFunc(list, ids, same) {
+				t.Fatal(list, err)
+			}
+			return next
+		}
+		own := w.accept(labelled("home", "to itself", 0)).ID
+		cursor := lists("", own)
+		if restarted {
+			w.restart("home")
+		}
+		cursor = lists(cursor)
+		mend()
+		lists(lists(cursor, waiting))
+		lists("", waiting, own)
+	})
+}
+
+func TestAWithheldOutcomeIsPendingAfterAPowerCutAndFailsOnTime(t *testing.T) {
+	for _, fault := range []string{"fails", "goes off"} {
+		t.Run("the friend "+fault, func(t *testing.T) {
+			w, id, mend := withheld(t, fault, 3*time.Minute)
+			for _, state := range []string{"pending", "unconfirmed"} {
+				w.CutPower("home")
+				w.Start("home")
+				w.opens("home")
+				w.become(0, state, id)
+				if list, _, err := w.Node("home").Outbox(w.Now(), "", 10); len(list) != 1 {
+					t.Fatal(list, err)
+				}
+				w.become(3*time.Minute, "unconfirmed", id)
+			}
+			mend()
+			w.become(resumption, "delivered", id)
+			w.each(w.CutPower, "h1", "home")
+			w.Start("home")
+			w.opens("home")
+			w.become(0, "delivered", id)
+		})
 	}
 }
 

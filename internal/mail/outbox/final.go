@@ -16,7 +16,7 @@ func (o *Outbox) mayShow(to *destination, verdict letter.Verdict, key mark.Mark)
 	if to.name == o.name || plain(verdict) == abandoned {
 		return o.log.Reached(maillog.Confirmed, key)
 	}
-	return o.log.Reached(maillog.Kept, key)
+	return o.log.Reached(maillog.Kept, key) && !o.withholding.covers(key)
 }
 
 // shown reports whether a letter has an outcome that clients may see.

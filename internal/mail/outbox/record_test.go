@@ -26,6 +26,11 @@ func FuzzRecord(f *testing.F) {
 	m.shared, m.size = 7, 4
 	f.Add(byte(kindLetter), m.encodeLetter(nil)[1:])
 	f.Add(byte(kindReminder), m.encodeReminder()[1:])
+	m.final, m.noted = &event{}, letter.Taken
+	f.Add(byte(kindWithheld), m.encodeWithheld()[1:])
+	f.Add(byte(kindReleased), number.Append(nil, none))
+	f.Add(byte(kindVerdict), m.appendVerdict(encodeNote(kindVerdict, number))[1:])
+	f.Add(byte(kindLetter), m.encodeLetter(nil)[1:])
 	f.Add(byte(kindDisowned), []byte("id"))
 	self := identity.Self{Keys: identity.NewKeys(identity.Seed{})}
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
@@ -33,6 +38,12 @@ func FuzzRecord(f *testing.F) {
 		o.Replay(record)
 		carried, r := o.Carry(record), wire.NewReader(rest)
 		if l := readLetter(r); kind == kindLetter && r.Close() == nil && !l.bodiless { // Open gives such a one its lapse
+			if l.noted != 0 { // it needs no body any more
+				l.body, l.trailer = nil, ""
+				if l.shared == 0 {
+					l.size = 0
+				}
+			}
 			again := readLetter(wire.NewReader(carried[1:]))
 			if again.to != l.to || again.tag != l.tag || !reflect.DeepEqual(again.unsettled, l.unsettled) || !bytes.Equal(again.body, l.body) {
 				t.Fatal(l, again)

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -12,12 +13,17 @@ import (
 func (d Door) Retime(r maillog.Retiming, origin func(BodyID, mark.Mark) mark.Mark) {
 	o := d.o
 	for _, m := range slices.SortedFunc(maps.Values(o.byNumber), byNumber) {
-		if m.to == nil || m.unsettled == nil || m.final != nil || !o.log.Retimes(r, origin(m.shared, o.placeOf(m)), m.home) {
+		if m.to == nil || m.unsettled == nil || !o.log.Retimes(r, origin(m.shared, o.placeOf(m)), m.home) {
 			continue
 		}
 		m.accepted, m.due = m.accepted-r.By, max(0, m.due-r.By)
 		if m.lapse == nil && m.IsSet() {
 			o.deadlines.Set(m, m.due)
+		}
+	}
+	for number, l := range o.withholding.replayed {
+		if o.log.Retimes(r, origin(l.shared, cmp.Or(l.place, number)), l.home) {
+			l.accepted, l.due = l.accepted-r.By, max(0, l.due-r.By)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func TestARestartKeepsTheTrickleOfASilentName(t *testing.T) {
 }
 
 func TestAFailureIsShownOnTimeAfterARestart(t *testing.T) {
-	knownissue.Expect(t, "A message's state can be unavailable for some seconds after a restart")
+	knownissue.Expect(t, "A message's state can be unavailable after a crash")
 	s := newScript(t)
 	s.offer(1, 1, time.Second)
 	s.Wait(time.Second / 2)
@@ -93,4 +93,39 @@ func TestAFailureIsShownOnTimeAfterARestart(t *testing.T) {
 	if outcome, err := s.state(1); err != nil || outcome.State != mail.Failed {
 		t.Errorf("3 s after the start: %+v, %v", outcome, err)
 	}
+}
+
+// The friends hold 100 letters, and take no verdict for a long time. Meanwhile the log is trimmed, and the node restarts.
+func TestNotedAndWithheldVerdictsOutlastTrimsAndARestart(t *testing.T) {
+	s := newScript(t)
+	s.offer(100, 2000, time.Hour)
+	s.Wait(time.Second)
+	for _, f := range s.Friends {
+		f.Dark = true
+	}
+	s.takeAll()
+	s.Wait(time.Minute)
+	first := s.o.noted[0]
+	for home := first.home; first.home == home; s.Wait(time.Second) {
+		if s.offer(10, 20_000, time.Second); s.Now > 10*time.Minute {
+			t.Fatal("no trim")
+		}
+	}
+	all := func(want mail.State) {
+		t.Helper()
+		for n := 1; n <= 100; n++ {
+			if outcome, err := s.state(n); err != nil || outcome.State != want {
+				t.Fatalf("letter %d: %+v, %v", n, outcome, err)
+			}
+		}
+	}
+	s.restart()
+	s.Wait(time.Minute)
+	all(mail.Pending)
+	s.deaf = true
+	for _, f := range s.Friends {
+		f.Dark = false
+	}
+	s.Wait(2 * time.Minute)
+	all(mail.Delivered)
 }
