@@ -1,5 +1,7 @@
 package mailmodel
 
+import "cmp"
+
 // The promises. Clients are taken to look at every moment.
 const (
 	twice          = "a message has two places in the inbox"
@@ -71,8 +73,9 @@ func (m *model) judge(s *state) {
 				m.judgeCancel(s, l)
 			}
 			id := m.id(s, l)
-			v := m.result(s, safe, id)
-			if old := s.reported[id]; old != 0 && old != v && !from.forgot && !m.excused(from) && !(from.fooled && old == unknown) {
+			v := cmp.Or(m.result(s, safe, id), m.recalled(s, l))
+			lasts := !from.forgot || s.letters[l].insured && from.friendLosses == 0
+			if old := s.reported[id]; old != 0 && old != v && lasts && !m.excused(from) && !(from.fooled && old == unknown) {
 				m.breaks(resultUndone)
 			}
 			// An outcome must stay true even if the sender forgets it.

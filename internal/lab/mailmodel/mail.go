@@ -318,6 +318,7 @@ func (m *model) sender() {
 			}
 		}
 		m.hearAnswers(l)
+		m.concludeNoted(l)
 		m.hearLateRefusal(l)
 		m.keepReceipts(l)
 		m.lapse(l)
@@ -357,8 +358,11 @@ func (m *model) hearAnswers(l uint8) {
 		if v == forgotten || v == taken && s.stopped(l) && !m.without(twoVerdictsAtSender) {
 			v = unknown
 		}
+		if m.noteVerdict(l, v, now == r) {
+			continue
+		}
 		x := m.begin().ends[src].write(opResult, l, v)
-		if v == taken {
+		if m.next.letters[l].insured = m.insures(l) && m.firstVerdict(l); v == taken {
 			x.last = r.as + 1
 		}
 		what := [...]string{taken: "hears 'taken' of letter", refused: "hears 'refused' of letter", unknown: "hears 'unknown' of letter", forgotten: "hears 'forgotten' of letter"}

@@ -123,6 +123,7 @@ const (
 	cursorKeepsHoles
 	quietHasNoVerdict
 	wholeUpToFailure
+	verdictIsCopied
 )
 
 // A side is the size of one end, and the most faults that it meets. To give up a friend counts as a loss of its disk.
@@ -176,10 +177,11 @@ type run struct {
 	outruns    bool  // a letter that a later one has passed waits, and may be repeated
 	bars       bool  // an alert may end with no letter after a catch-up
 
-	gists       bool // a mark says which of the batches that it stands in for have no verdict
-	uncompared  bool // an end is of a release whose cancels name no id after new keys
-	lateCancels bool // a cancel from before a blank receipt may come after a catch-up
-	memoryTerms bool // a friend that cannot write may agree to a term, and forget it
+	gists        bool // a mark says which of the batches that it stands in for have no verdict
+	verdictNotes bool // a result outlasts a lost disk behind friends with no room; see verdict.go
+	uncompared   bool // an end is of a release whose cancels name no id after new keys
+	lateCancels  bool // a cancel from before a blank receipt may come after a catch-up
+	memoryTerms  bool // a friend that cannot write may agree to a term, and forget it
 
 	unnoticed  bool // a node may open on an old disk that nobody in reach exposed
 	amnesia    bool // a node and all its friends may lose its last term
@@ -205,59 +207,60 @@ func system(name string, sender, destination side, disks, messages uint8, option
 	return r
 }
 
-func uncompared(r *run)  { r.uncompared = true }
-func keyed(r *run)       { r.keyed = true }
-func lookUp(r *run)      { r.lookUp = true }
-func acks(r *run)        { r.acks = true }
-func secret(r *run)      { r.secret = true }
-func strict(r *run)      { r.strict = true }
-func unnoticed(r *run)   { r.secret, r.unnoticed = true, true }
-func bindToBoot(r *run)  { r.bindToBoot = true }
-func amnesia(r *run)     { r.amnesia = true }
-func cursor(r *run)      { r.cursor = true }
-func noExcuse(r *run)    { r.noExcuse = true }
-func patient(r *run)     { r.patient = true }
-func crowded(r *run)     { r.crowded = true }
-func stops(r *run)       { r.stops = true }
-func oneCancel(r *run)   { r.patient, r.oneCancel = true, true }
-func noCancel(r *run)    { r.noCancel = true }
-func late(r *run)        { r.late = true }
-func waits(r *run)       { r.late, r.waits = true, true }
-func asks(r *run)        { r.asks = true }
-func unasked(r *run)     { r.asks, r.unasked = true, true }
-func lapses(r *run)      { r.asks, r.lapses = true, true }
-func forgets(r *run)     { r.forgets, r.earlyDeath, r.stops = true, true, true }
-func marksOnly(r *run)   { r.marksOnly = true }
-func anyDoubt(r *run)    { r.anyDoubt = true }
-func asBuilt(r *run)     { r.asks, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
-func earlyDeath(r *run)  { r.earlyDeath = true }
-func noRoom(r *run)      { r.noRoom = true }
-func returns(r *run)     { r.returns = true }
-func receipts(r *run)    { r.asks, r.noRoom, r.receipts = true, true, true }
-func blanks(r *run)      { r.asks, r.noRoom, r.blanks = true, true, true }
-func lateBlanks(r *run)  { r.lateBlanks = true }
-func lateCancels(r *run) { blanks(r); r.lateCancels = true }
-func memoryTerms(r *run) { blanks(r); r.receipts, r.memoryTerms = true, true }
-func shortOfRoom(r *run) { r.removed = settledWhenSafe }
-func orphans(r *run)     { r.asks, r.orphans = true, true }
-func restores(r *run)    { r.asks, r.restores = true, true }
-func mute(r *run)        { r.asks, r.blanks, r.mute = true, true, true }
-func cancels(r *run)     { r.asks, r.lapses, r.cancels = true, true, true }
-func termless(r *run)    { r.amnesia, r.termless = true, true }
-func fetches(r *run)     { r.asks, r.fetches = true, true }
-func ownFull(r *run)     { r.noRoom, r.earlyDeath, r.ownFull = true, true, true }
-func olderCopy(r *run)   { r.late, r.olderCopy = true, true }
-func escorts(r *run)     { r.asks, r.escorts = true, true }
-func ownBoot(r *run)     { r.asks, r.ownBoot = true, true }
-func outruns(r *run)     { r.asks, r.late, r.outruns = true, true, true }
-func bars(r *run)        { r.asks, r.keyed, r.bars = true, true, true }
-func frees(r *run)       { r.acks, r.frees = true, true }
-func forgetful(r *run)   { r.cursor, r.forgetful = true, true }
-func fullCursor(r *run)  { r.cursor, r.fullCursor = true, true }
-func passes(r *run)      { blanks(r); r.cursor, r.passes = true, true }
-func moves(r *run)       { passes(r); r.moves = true }
-func gists(r *run)       { r.asks, r.noRoom, r.gists = true, true, true }
-func fails(r *run)       { r.fails = true }
+func verdictNotes(r *run) { r.noRoom, r.verdictNotes = true, true }
+func uncompared(r *run)   { r.uncompared = true }
+func keyed(r *run)        { r.keyed = true }
+func lookUp(r *run)       { r.lookUp = true }
+func acks(r *run)         { r.acks = true }
+func secret(r *run)       { r.secret = true }
+func strict(r *run)       { r.strict = true }
+func unnoticed(r *run)    { r.secret, r.unnoticed = true, true }
+func bindToBoot(r *run)   { r.bindToBoot = true }
+func amnesia(r *run)      { r.amnesia = true }
+func cursor(r *run)       { r.cursor = true }
+func noExcuse(r *run)     { r.noExcuse = true }
+func patient(r *run)      { r.patient = true }
+func crowded(r *run)      { r.crowded = true }
+func stops(r *run)        { r.stops = true }
+func oneCancel(r *run)    { r.patient, r.oneCancel = true, true }
+func noCancel(r *run)     { r.noCancel = true }
+func late(r *run)         { r.late = true }
+func waits(r *run)        { r.late, r.waits = true, true }
+func asks(r *run)         { r.asks = true }
+func unasked(r *run)      { r.asks, r.unasked = true, true }
+func lapses(r *run)       { r.asks, r.lapses = true, true }
+func forgets(r *run)      { r.forgets, r.earlyDeath, r.stops = true, true, true }
+func marksOnly(r *run)    { r.marksOnly = true }
+func anyDoubt(r *run)     { r.anyDoubt = true }
+func asBuilt(r *run)      { r.asks, r.marksOnly, r.anyDoubt, r.earlyDeath = true, true, true, true }
+func earlyDeath(r *run)   { r.earlyDeath = true }
+func noRoom(r *run)       { r.noRoom = true }
+func returns(r *run)      { r.returns = true }
+func receipts(r *run)     { r.asks, r.noRoom, r.receipts = true, true, true }
+func blanks(r *run)       { r.asks, r.noRoom, r.blanks = true, true, true }
+func lateBlanks(r *run)   { r.lateBlanks = true }
+func lateCancels(r *run)  { blanks(r); r.lateCancels = true }
+func memoryTerms(r *run)  { blanks(r); r.receipts, r.memoryTerms = true, true }
+func shortOfRoom(r *run)  { r.removed = settledWhenSafe }
+func orphans(r *run)      { r.asks, r.orphans = true, true }
+func restores(r *run)     { r.asks, r.restores = true, true }
+func mute(r *run)         { r.asks, r.blanks, r.mute = true, true, true }
+func cancels(r *run)      { r.asks, r.lapses, r.cancels = true, true, true }
+func termless(r *run)     { r.amnesia, r.termless = true, true }
+func fetches(r *run)      { r.asks, r.fetches = true, true }
+func ownFull(r *run)      { r.noRoom, r.earlyDeath, r.ownFull = true, true, true }
+func olderCopy(r *run)    { r.late, r.olderCopy = true, true }
+func escorts(r *run)      { r.asks, r.escorts = true, true }
+func ownBoot(r *run)      { r.asks, r.ownBoot = true, true }
+func outruns(r *run)      { r.asks, r.late, r.outruns = true, true, true }
+func bars(r *run)         { r.asks, r.keyed, r.bars = true, true, true }
+func frees(r *run)        { r.acks, r.frees = true, true }
+func forgetful(r *run)    { r.cursor, r.forgetful = true, true }
+func fullCursor(r *run)   { r.cursor, r.fullCursor = true, true }
+func passes(r *run)       { blanks(r); r.cursor, r.passes = true, true }
+func moves(r *run)        { passes(r); r.moves = true }
+func gists(r *run)        { r.asks, r.noRoom, r.gists = true, true, true }
+func fails(r *run)        { r.fails = true }
 
 func trims(n uint8) func(*run)           { return func(r *run) { r.trims = n } }
 func walks(n int) func(*run)             { return func(r *run) { r.walks = n } }

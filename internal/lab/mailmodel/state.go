@@ -30,6 +30,7 @@ const (
 	opStop
 	opLapse
 	opOutrun
+	opVerdict
 	opResult
 	opTake // at the destination
 	opRefuse
@@ -51,7 +52,7 @@ const (
 type batch struct {
 	op             op
 	letter         uint8
-	arg            uint8 // the era of opBind, the verdict of opResult, whether a body had left of opOutrun, the settled letter of opTrim, or that plus 1 of a verdict
+	arg            uint8 // the era of opBind, the verdict of opVerdict and opResult, whether a body had left of opOutrun, the settled letter of opTrim, or that plus 1 of a verdict
 	term           uint8
 	before         set   // the log that it was added to
 	last           uint8 // of opResult and opTrim: the highest letter that was taken, plus 1
@@ -188,6 +189,7 @@ type letter struct {
 	lateNo  bool  // a late cancel was answered with a refusal from a later term
 
 	shownCancelled bool // the judge's
+	insured        bool // the judge's: a friend had it when its verdict came
 	missing        bool // see outrun.go
 
 	bar, expired bool // see bar.go
