@@ -68,6 +68,21 @@ func TestAShelvedLetterSettlesOnlyOnAnAnswerThatProvesIt(t *testing.T) {
 	}
 }
 
+func TestAShelvedLettersFinalStateOutlastsALostDiskBehindFullFriends(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 1, time.Second)
+	s.shelveAll()
+	s.leaveOnlyMarks()
+	s.restart()
+	s.farReturns()
+	s.say(letter.Taken, 1)
+	for range 3 {
+		s.Wait(time.Minute)
+		s.outcomes("1 unconfirmed, 1 delivered")
+		s.loseDisk()
+	}
+}
+
 func TestShelvedLettersAreRecalledAFewAtATimeAndInTurn(t *testing.T) {
 	const letters, stuck = 200, 2 * mostRecalled
 	s := newScript(t)

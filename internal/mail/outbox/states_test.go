@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,12 +106,13 @@ func TestNotedAndWithheldVerdictsOutlastTrimsAndARestart(t *testing.T) {
 	}
 	s.takeAll()
 	s.Wait(time.Minute)
-	first := s.o.noted[0]
-	for home := first.home; first.home == home; s.Wait(time.Second) {
-		if s.offer(10, 20_000, time.Second); s.Now > 10*time.Minute {
-			t.Fatal("no trim")
-		}
+	s.offer(10, 20_000, time.Second) // their bodies are soon waste
+	head := s.Log.Head()
+	s.Own.SetFree(0)
+	if s.Wait(time.Minute); !head.Less(s.o.noted[0].home.Batch.Key()) {
+		t.Fatal("no trim")
 	}
+	s.Own.SetFree(1 << 30)
 	all := func(want mail.State) {
 		t.Helper()
 		for n := 1; n <= 100; n++ {
@@ -128,4 +130,48 @@ func TestNotedAndWithheldVerdictsOutlastTrimsAndARestart(t *testing.T) {
 	}
 	s.Wait(2 * time.Minute)
 	all(mail.Delivered)
+}
+
+func (s *script) leaveOnlyMarks() {
+	for _, f := range s.Friends {
+		f.SetFree(8<<10 - disk.FullReserve/2)
+		f.Restart()
+	}
+}
+
+func (s *script) loseDisk() { s.Boot(&disk.Memory{}, disk.Origin{Suspect: "its store is missing"}) }
+
+// The power fails at each moment of a burst of verdicts in turn, and the friends come back full. The node then loses its disk.
+func TestNoFinalStateIsTakenBackWheneverTheFriendsFill(t *testing.T) {
+	for steps, more := 0, true; more; steps++ {
+		s := newScript(t)
+		s.offer(100, 10, time.Hour)
+		s.Wait(time.Second)
+		var a letter.Answer
+		for n, number := range s.numbers[1:] {
+			a.Reports = append(a.Reports, letter.Report{Number: number, Verdict: []letter.Verdict{letter.Taken, letter.Refused}[n%2]})
+		}
+		s.o.Receive(s.Now, "far", &a)
+		for range steps {
+			more = s.Step()
+		}
+		s.Blackout()
+		s.leaveOnlyMarks()
+		s.restart()
+		s.Wait(time.Minute)
+		states := func() (all []mail.Outcome) {
+			for n := 1; n <= 100; n++ {
+				outcome, err := s.state(n)
+				if all = append(all, outcome); err != nil {
+					t.Fatal(steps, n, err)
+				}
+			}
+			return all
+		}
+		before := states()
+		s.loseDisk()
+		if after := states(); steps > 1 && before[0].State != mail.Delivered || !slices.Equal(before, after) {
+			t.Fatalf("after %d steps, %v became\n%v", steps, before, after)
+		}
+	}
 }
