@@ -34,7 +34,7 @@ func (o *Outbox) settle(now time.Duration, m *message, verdict letter.Verdict) {
 		o.conclude(now, m, named)
 	default:
 		m.noted = verdict
-		m.notedIn = o.log.AppendEnd(now, m.appendVerdict(encodeNote(kindVerdict, m.number)), m.home).Home
+		m.notedIn = o.appendEnd(now, m, m.appendVerdict(encodeNote(kindVerdict, m.number))).Home
 		o.awaitCopy(m)
 	}
 }
