@@ -32,7 +32,7 @@ package mail
 //
 // The last copy. Friends hold less than the newest 1 MiB that was sent from the page while either disk has under 16 MiB
 // free. The list of outcomes never shows a letter whose every copy is lost. If neither a letter nor its outcome had a
-// copy, delivered becomes unknown. A friend with room only for marks keeps delivered for 64 of the letters that it holds.
+// copy, delivered becomes unknown. A letter that a friend held when its verdict came keeps its final state.
 //
 // Lost history.
 //   - An orderly stop helps a move only if it could be noted. That fails if the folder's disk was full from the start,

@@ -215,6 +215,8 @@ func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 		"a friend's old disk makes a letter unknown":   NewTrial(82006721, AtMail),
 		"an old hole makes a cursor repeat":            NewTrial(82005121, AtMail),
 		"a slow link makes mail late":                  NewTrial(85000050, AtLinks),
+		"a withheld outcome gives 503 after a restart": NewTrial(6500693, AtLimits),
+		"own mail is listed behind a withheld outcome": NewTrial(6500073, AtAlerts),
 		"a disowned letter turns up":                   NewTrial(73103922, AtAll),
 	} {
 		t.Run(bug, func(t *testing.T) {
