@@ -59,7 +59,6 @@ func (s *Store) Commit(now time.Duration, c Change, done func(error)) {
 			done(err)
 			return
 		}
-		s.evict(now, p)
 		if s.last.None() {
 			both(nil)
 		} else {
@@ -86,7 +85,6 @@ func (s *Store) Send(now time.Duration, c Change, offer mail.Offer, done func(ma
 			s.log.Join()
 		}
 		letter()
-		s.evict(now, p)
 		return nil
 	}
 	p.start = func(now time.Duration) {
@@ -172,7 +170,10 @@ func (s *Store) writeDrops(now time.Duration, keys []Key) {
 	var all drop
 	var homes []maillog.Home
 	for _, k := range keys {
-		all, homes = append(all, s.index.composeDrop(k.stored())...), append(homes, s.index.homesIn(Only(k).span)...)
+		one := s.index.composeDrop(k.stored())
+		if all, homes = append(all, one...), append(homes, s.index.homesIn(Only(k).span)...); one != nil && k.Table.Class == Local {
+			s.log.Ended(s.log.Key(one[0].versions[0])) // see Store.Blank
+		}
 	}
 	if all != nil {
 		s.append(now, all, homes...)

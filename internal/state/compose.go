@@ -16,7 +16,7 @@ func (x *index) newStamp(head mark.Mark) stamp {
 }
 
 func (x *index) composeDeletion(r Range, head mark.Mark) *deletion {
-	d := &deletion{span: r.span, stamp: x.newStamp(head), purges: r.purges()}
+	d := &deletion{span: r.span, stamp: x.newStamp(head), purges: r.purges(), spared: r.spared}
 	if r.like != nil {
 		d.stamp = *r.like
 		return d

@@ -28,7 +28,7 @@ func precedes(h history, m mark.Mark, s *stamp) bool {
 	switch {
 	case m.Term == s.at.Term && m.Boot == s.at.Boot:
 		return m.Place < s.at.Place
-	case m == Beginning || slices.Contains(s.boots, m.Boot):
+	case m.Boot == Beginning.Boot || slices.Contains(s.boots, m.Boot):
 		return true
 	case h.MayFollow(m, s.at):
 		return false
@@ -46,7 +46,7 @@ func hides(h history, deletion, birth *stamp, bias Bias) bool {
 
 // addBoot names the boot of an earlier mark, unless that is the stamp's own.
 func (s *stamp) addBoot(m mark.Mark) {
-	if m.Boot != s.at.Boot && m != Beginning && !slices.Contains(s.boots, m.Boot) {
+	if m.Boot != s.at.Boot && m.Boot != Beginning.Boot && !slices.Contains(s.boots, m.Boot) {
 		s.boots = append(s.boots, m.Boot)
 	}
 }

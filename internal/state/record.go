@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -47,6 +48,13 @@ type deletion struct {
 	span
 	stamp
 	purges bool
+	spared []mark.Mark // births, in order
+}
+
+// hides reports whether it takes a row in its span that has that birth.
+func (d *deletion) hides(h history, birth *stamp, bias Bias) bool {
+	_, spared := slices.BinarySearchFunc(d.spared, birth.at, mark.Mark.Compare)
+	return !spared && hides(h, &d.stamp, birth, bias)
 }
 
 // A drop ends versions with no tombstone. A trim takes the oldest records first, so they leave the log before it does.
@@ -99,7 +107,16 @@ func (c *chunkRecord) encode(mark.Mark) []byte {
 }
 
 func (d *deletion) encode(near mark.Mark) []byte {
-	return d.stamp.append(wire.AppendBool(append(d.key.append([]byte{kindTombstone}), byte(d.scope)), d.purges), near)
+	return appendChain(d.stamp.append(wire.AppendBool(append(d.key.append([]byte{kindTombstone}), byte(d.scope)), d.purges), near), d.spared)
+}
+
+// appendChain gives each mark by its distance from the last. The chain ends with its record.
+func appendChain(b []byte, marks []mark.Mark) []byte {
+	var near mark.Mark
+	for _, m := range marks {
+		b, near = m.Append(b, near), m
+	}
+	return b
 }
 
 func (d drop) encode(near mark.Mark) []byte {
@@ -199,6 +216,12 @@ func (d decoder) deletion() *deletion {
 	t := &deletion{span: span{d.key(), scope(d.Int(int(oneKey)))}, purges: d.Bool(), stamp: d.stamp()}
 	if t.scope == wholeOwner && t.key != (key{owner: t.owner}) {
 		d.Fail()
+	}
+	for near := (mark.Mark{}); d.Len() > 0; t.spared = append(t.spared, near) {
+		last := near
+		if near = mark.Read(d.Reader, near); !last.Less(near) {
+			d.Fail()
+		}
 	}
 	return t
 }

@@ -16,3 +16,15 @@ const (
 	// KeyChoices has the proof of each name that two nodes hold. The name's pin says which of them the node keeps to.
 	KeyChoices
 )
+
+// The tables of the page's conversations.
+const (
+	// Lines has the messages that were sent or have been shown, and what became of the sent ones.
+	Lines TableID = 16 + iota
+	// UnreadLines has those that left the inbox before they were shown.
+	UnreadLines
+	// ReadMarks says which messages of the inbox and of UnreadLines have been shown.
+	ReadMarks
+	// PageSettings says whether conversations are kept, and the like.
+	PageSettings
+)

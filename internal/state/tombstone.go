@@ -24,7 +24,7 @@ type tombstone struct {
 }
 
 func (t *tombstone) usage() usage {
-	return usage{t.size + maillog.RecordOverhead, 64 + 8*word + rounded(len(t.name)) + t.stamp.memory()}
+	return usage{t.size + maillog.RecordOverhead, 64 + 8*word + rounded(len(t.name)) + t.stamp.memory() + 24*(1+cap(t.spared))}
 }
 
 // tombstones are in the order of their keys, so each comes just before those that it includes.
@@ -108,6 +108,9 @@ func (x *index) supersedes(t, other *tombstone) bool {
 	if !t.includes(other.span) || other.purges && !t.purges {
 		return false
 	}
+	if slices.ContainsFunc(t.spared, func(born mark.Mark) bool { return other.hides(x.history, &stamp{at: born}, KeepWins) }) {
+		return false
+	}
 	if t.at == other.at { // see Store.extendDeletions
 		return len(t.boots) > len(other.boots)
 	}
@@ -122,7 +125,7 @@ func (x *index) supersedes(t, other *tombstone) bool {
 func (x *index) hiders(k key, birth *stamp, bias Bias) iter.Seq[*tombstone] {
 	return func(yield func(*tombstone) bool) {
 		for t := range x.tombstones.over(k) {
-			if hides(x.history, &t.stamp, birth, bias) && !yield(t) {
+			if t.hides(x.history, birth, bias) && !yield(t) {
 				return
 			}
 		}
