@@ -104,7 +104,7 @@ func showLinks(dir, secret string, withCode bool) error {
 	if len(urls) == 0 {
 		note(`Phones cannot reach this node. For a link and its code, run "voltmesh wifi on", and then "voltmesh person renew NAME --qr".`)
 	}
-	ticket := folder.TicketKeyOf(n.Seed).Issue(secret) // one for all addresses, since a browser also remembers a link that it could not reach
+	ticket := folder.TicketKeyOf(n.Seed).Issue(secret, folder.Now()) // one for all addresses, since a browser also remembers a link that it could not reach
 	for _, url := range urls {
 		if note("On the Wi-Fi, this link opens her page once: %s#token=%s", url, ticket); !withCode {
 			continue

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestAUsedLinkGetsNoTokenFromAnOldFolderThatIsCatchingUp(t *testing.T) {
+func TestAUsedLinkOpensNothingOnAnOldFolderThatIsCatchingUp(t *testing.T) {
 	t.Parallel()
 	members, image := line(t, 2), t.TempDir()
 	m, friend := members[0], members[1]
@@ -29,6 +29,7 @@ func TestAUsedLinkGetsNoTokenFromAnOldFolderThatIsCatchingUp(t *testing.T) {
 	m.runFrom(image)
 	eventually(t, "it to answer", func() bool { _, err := m.api.Status(t.Context()); return err == nil })
 	redeem("503", "second")
+	expectCurl(t, "503", "--oauth2-bearer", ticket, base+"v1/status")
 	friend.start()
 	eventually(t, "the catch-up", func() bool { return m.status().Mail.CaughtUp })
 	redeem("401", "second")

@@ -51,7 +51,7 @@ func addTokenCommand() *cobra.Command {
 		}
 		note("The node keeps only a hash of this token, so it cannot be shown again.")
 		if n, err := folder.Load(dir); err == nil && rights&pageRights == pageRights {
-			ticket := folder.TicketKeyOf(n.Seed).Issue(secret)
+			ticket := folder.TicketKeyOf(n.Seed).Issue(secret, folder.Now())
 			for _, url := range wifiURLs(dir, n.WiFi) {
 				note("On the Wi-Fi, this link opens the page once: %s#token=%s", url, ticket)
 			}

@@ -4,7 +4,11 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/base64"
+	"encoding/binary"
 	"strings"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A link goes into a browser's history, where the next user of a phone can find it. So a link holds no token, but a ticket:
@@ -22,14 +26,27 @@ func (k TicketKey) cipher() cipher.AEAD {
 	return aead
 }
 
+// A Moment is a time that no clock's step and no copy of a disk can repeat. Its Boot is 0 if the system names none.
+type Moment struct {
+	Boot   uint32 // of the system
+	Uptime time.Duration
+}
+
+// After is false if that is not known.
+func (m Moment) After(other Moment) bool {
+	return m.Boot != 0 && m.Boot == other.Boot && m.Uptime > other.Uptime
+}
+
 // Issue returns a new ticket for a token.
-func (k TicketKey) Issue(token string) string {
-	return TicketPrefix + base64.RawURLEncoding.EncodeToString(k.cipher().Seal(nil, nil, []byte(token), nil))
+func (k TicketKey) Issue(token string, now Moment) string {
+	plain := binary.AppendUvarint(binary.BigEndian.AppendUint32(nil, now.Boot), uint64(now.Uptime.Milliseconds()))
+	return TicketPrefix + base64.RawURLEncoding.EncodeToString(k.cipher().Seal(nil, nil, append(plain, token...), nil))
 }
 
 // A Ticket is one that has been opened.
 type Ticket struct {
 	Token  string
+	Issued Moment
 	sealed string // the same however the ticket was spelt
 }
 
@@ -40,23 +57,14 @@ func (k TicketKey) Open(text string) (_ Ticket, ok bool) {
 	if !prefixed || err != nil {
 		return Ticket{}, false
 	}
-	token, err := k.cipher().Open(nil, nil, sealed, nil)
-	return Ticket{string(token), string(sealed)}, err == nil
+	plain, err := k.cipher().Open(nil, nil, sealed, nil)
+	r := wire.NewReader(plain)
+	issued := Moment{r.Uint32(), time.Duration(r.Uvarint()) * time.Millisecond}
+	return Ticket{string(r.Rest()), issued, string(sealed)}, err == nil
 }
 
-func (t Ticket) pass() Pass { return DigestOf("ticket " + t.sealed).Pass() }
+// Pass is revoked once the ticket has been traded.
+func (t Ticket) Pass() Pass { return DigestOf("ticket " + t.sealed).Pass() }
 
-// Spent reports whether a ticket has been traded.
-func (r *Register) Spent(t Ticket) bool { return r.Revoked(t.pass()) }
-
-// Spend reports whether a ticket may be traded, and revokes it. A browser whose answer was lost asks again with the same claim,
-// which it has made up, and which is in no history.
-func (r *Register) Spend(t Ticket, claim string) (allowed bool) {
-	ticket, claimed := t.pass(), DigestOf("claim "+t.sealed+claim).Pass()
-	r.change(func() {
-		if allowed = !r.entries[ticket].revoked() || r.entries[claimed].revoked(); allowed {
-			r.entries[ticket], r.entries[claimed] = entry{1, nowhere}, entry{1, nowhere}
-		}
-	})
-	return allowed
-}
+// Claimed is revoked with it. The browser has made the claim up, so that is in no history.
+func (t Ticket) Claimed(claim string) Pass { return DigestOf("claim " + t.sealed + claim).Pass() }

@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"sync"
 
@@ -14,6 +15,12 @@ type Digest [sha256.Size]byte
 
 // DigestOf returns a secret's digest.
 func DigestOf(secret string) Digest { return sha256.Sum256([]byte(secret)) }
+
+// A Pass stands for something that lets mail out of a node: a token, a forward, or a link. It is no secret.
+type Pass uint64
+
+// Pass returns that of a token, or of any text with this digest.
+func (d Digest) Pass() Pass { return Pass(binary.BigEndian.Uint64(d[:])) }
 
 // A Token is what a node knows of one.
 type Token struct {
@@ -82,8 +89,8 @@ func (g *Grants) Set(tokens []Token) { g.Replace(tokens, func(Token) bool { retu
 // ErrUnread refuses a token for the time being.
 var ErrUnread = errors.New("the node cannot read its tokens just now")
 
-// Replace is Set where some of the others may only be unread.
-func (g *Grants) Replace(tokens []Token, unread func(Token) bool) {
+// Replace is Set where some of the others may only be unread. It reports whether any grant has ended.
+func (g *Grants) Replace(tokens []Token, unread func(Token) bool) (ended bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	old := g.byDigest
@@ -101,5 +108,7 @@ func (g *Grants) Replace(tokens []Token, unread func(Token) bool) {
 		} else if now != grant {
 			grant.revoke(nil)
 		}
+		ended = ended || grant.Life.Err() != nil
 	}
+	return ended
 }

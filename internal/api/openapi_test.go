@@ -161,7 +161,7 @@ var (
 func example(t *testing.T, method, path string, operation *openapi3.Operation, card string) *http.Request {
 	query, header, body := url.Values{}, http.Header{"Authorization": {"Bearer " + token}}, ""
 	if path == redeemPath {
-		header.Set("Authorization", "Bearer "+access.TicketKey{}.Issue(token))
+		header.Set("Authorization", "Bearer "+access.TicketKey{}.Issue(token, access.Moment{}))
 	}
 	for _, p := range operation.Parameters {
 		if p.Value.Name == "seen" { // a cursor cannot be made up

@@ -12,8 +12,9 @@ import (
 // Tickets are the part of a [Backend] that lets a link sign a browser in only once.
 type Tickets interface {
 	TicketKey() access.TicketKey
-	// These are like those of [access.Register]. Spend fails while the node may lack the record of an earlier trade.
-	Spent(access.Ticket) bool
+	// Spent fails while the node may lack the record of an earlier trade.
+	Spent(access.Ticket) (bool, error)
+	// Spend comes after that. It allows a repeat that has the same claim.
 	Spend(_ context.Context, _ access.Ticket, claim string) (allowed bool, _ error)
 }
 
@@ -33,14 +34,14 @@ func (s *server) ticketOf(r *http.Request) (access.Ticket, bool) {
 
 // tokenOf lets a ticket stand for its token until it is spent, so a program may still take its token from a link.
 func (s *server) tokenOf(r *http.Request) (string, error) {
-	switch ticket, ok := s.ticketOf(r); {
-	case !ok:
+	ticket, ok := s.ticketOf(r)
+	if !ok {
 		return strings.TrimSpace(secretOf(r)), nil
-	case r.URL.Path != redeemPath && s.backend.Spent(ticket):
-		return "", errSpent
-	default:
-		return ticket.Token, nil
 	}
+	if spent, err := s.backend.Spent(ticket); err != nil || spent && r.URL.Path != redeemPath {
+		return "", cmp.Or(err, error(errSpent))
+	}
+	return ticket.Token, nil
 }
 
 // redeem comes after the ticket's token has been found good on this listener.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"harborline.example/voltmesh/internal/apps/forward"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -17,13 +16,13 @@ func (d forwarded) Bulletins(after string) (bulletin.Page, error) {
 	if _, err := d.desk(); errors.Is(err, mail.ErrNoSuchPerson) {
 		return bulletin.Page{}, err
 	}
-	if d.passes.register.Revoked(d.settings.Pass()) {
-		return bulletin.Page{}, forward.ErrRevoked
+	if err := d.barred(); err != nil {
+		return bulletin.Page{}, err
 	}
 	return d.daemon.Bulletins(after)
 }
 
-// forwardsOf returns those that send this desk's mail.
+// forwardsOf returns those that send this desk's mail. It needs the daemon's mutex.
 func (d desk) forwardsOf() (hers []readers.Forward) {
 	f := &d.forwards
 	f.mu.Lock()
@@ -40,8 +39,11 @@ func (d desk) forwardsOf() (hers []readers.Forward) {
 	return hers
 }
 
-func (d desk) IsForward(reader identity.Name) bool {
-	return slices.ContainsFunc(d.forwardsOf(), func(f readers.Forward) bool { return f.Name == reader })
+func (d desk) IsForward(reader identity.Name) (is bool) {
+	d.locked(func() {
+		is = slices.ContainsFunc(d.forwardsOf(), func(f readers.Forward) bool { return f.Name == reader })
+	})
+	return is
 }
 
 func (d desk) isServedBy(f folder.Forward) bool {

@@ -117,12 +117,14 @@ func (d lodge) Keys(name identity.Name) (latest identity.Generation, revoked boo
 
 func passOfWord(word string) access.Pass { return access.DigestOf("invitation " + word).Pass() }
 
-func (d lodge) TakenBack(word string) bool { return d.passes.register.Revoked(passOfWord(word)) }
+func (d lodge) TakenBack(word string) (is bool) {
+	d.locked(func() { is = d.passes.register.Revoked(passOfWord(word)) })
+	return is
+}
 
 func (d lodge) TakeBack(word string) {
 	if !d.TakenBack(word) {
-		d.passes.register.Revoke(passOfWord(word))
-		d.locked(d.enforce)
+		d.locked(func() { d.passes.register.Revoke(passOfWord(word)); d.enforce() })
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	Tallies
 	// KeyChoices has the proof of each name that two nodes hold. The name's pin says which of them the node keeps to.
 	KeyChoices
+	// Passes says which tokens, forwards and links are revoked.
+	Passes
 )
 
 // The tables of the page's conversations.

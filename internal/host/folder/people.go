@@ -8,13 +8,13 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/access/register"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 // A person's token has a file like any other. It names her tray, so an old copy opens nothing of a later person with her name.
-const personPrefix = access.OfPerson
+const personPrefix = register.OfPerson
 
 func personPath(dir string, name identity.Name) string {
 	return filepath.Join(dir, personPrefix+string(name)+tokenSuffix)

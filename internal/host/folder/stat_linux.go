@@ -74,3 +74,9 @@ func SystemBoot() string {
 	id, _ := os.ReadFile(path)
 	return strings.TrimSpace(string(id))
 }
+
+func systemUptime() time.Duration {
+	var t unix.Timespec
+	unix.ClockGettime(unix.CLOCK_BOOTTIME, &t) // every Linux that runs Go has it
+	return time.Duration(t.Nano())
+}

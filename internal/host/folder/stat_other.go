@@ -16,3 +16,5 @@ func OverMemory(string) bool { return false }
 
 // SystemBoot is known only on Linux.
 func SystemBoot() string { return "" }
+
+func systemUptime() time.Duration { return 0 }

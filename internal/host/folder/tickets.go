@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"hash/crc32"
 	"path/filepath"
 
 	"harborline.example/voltmesh/internal/access"
@@ -18,5 +19,10 @@ func IssueTicket(dir, token string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return TicketKeyOf(seed).Issue(token), nil
+	return TicketKeyOf(seed).Issue(token, Now()), nil
+}
+
+// Now is the same for all processes of the machine.
+func Now() access.Moment {
+	return access.Moment{Boot: crc32.ChecksumIEEE([]byte(SystemBoot())), Uptime: systemUptime()}
 }

@@ -11,13 +11,14 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/access/register"
 	"harborline.example/voltmesh/internal/identity"
 )
 
 // Each limited token has a file, so that one can be revoked on a full disk, and damage costs only one. The files are in
 // no backup, or a restore would undo a revocation.
 const (
-	tokenPrefix, tokenSuffix = access.OfToken, ".toml"
+	tokenPrefix, tokenSuffix = register.OfToken, ".toml"
 	// MaxTokens is the most limited tokens of a node.
 	MaxTokens = 1024
 )
@@ -127,20 +128,10 @@ const newerSign = " # made after the upgrade"
 // digestLine needs the lock of an edit.
 func digestLine(dir, secret string) string {
 	line := fmt.Sprintf(`sha256 = "%x"`, access.DigestOf(secret))
-	if awaitsUpgrade(dir) || underEarlyCopy(dir) {
+	if awaitsUpgrade(dir) || UnderEarlyCopy(dir) {
 		line += newerSign
 	}
 	return line + "\n"
-}
-
-// NewerPasses returns those of the tokens that have that sign.
-func NewerPasses(dir string, tokens []access.Token) (newer []access.Pass) {
-	for _, token := range tokens {
-		if text, _ := ReadText(pathOf(dir, token)); strings.Contains(text, newerSign) {
-			newer = append(newer, token.Digest.Pass())
-		}
-	}
-	return newer
 }
 
 // RevokeToken removes a token.

@@ -3,6 +3,7 @@ package annex
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -35,6 +36,7 @@ func (a *Annex) HandOver(to *state.Store) {
 	a.handOver(to, mail.ReaderNotes, readerRow)
 	a.handOver(to, mail.PeopleNotes, personRow)
 	a.handOver(to, mail.TallyNotes, sheetRow)
+	a.handOver(to, mail.RevokedNotes, passesRow)
 }
 
 func (a *Annex) handOver(to *state.Store, class mail.NoteKey, convert func(mail.Note) row) {
@@ -92,4 +94,13 @@ func bookName(key mail.NoteKey) string {
 func sheetRow(note mail.Note) row {
 	name := binary.BigEndian.AppendUint16([]byte(bookName(note.Key)), uint16(note.Key%sheetsInBook))
 	return row{table: state.Tallies, name: string(name), value: note.Data}
+}
+
+// passesRow takes a count for each of some passes. The row has a line for each, with no place.
+func passesRow(note mail.Note) row {
+	r := row{table: state.Passes, name: fmt.Sprintf("#%x", uint32(note.Key))}
+	for data := wire.NewReader(note.Data); data.Len() >= 12; {
+		r.value = fmt.Appendf(r.value, "%x %d ?\n", data.Uint64(), data.Uint32())
+	}
+	return r
 }

@@ -95,17 +95,17 @@ test("the owner's link is dead too, also after a crash", async () => {
   await isDead(page, link);
 });
 
-test("a link opens a node that is catching up, and is used up once that has ended", async () => {
+test("a node that is catching up takes only a link that is newer than its start, and uses it up", async () => {
   await kill("home");
   await kill("clinic");
+  const older = await voltmesh("clinic", ["page"]);
   await start("clinic", { wiped: true });
+  const waiting = await visit(older, phone);
+  await see(waiting, "body", "cannot check this link until it has caught up");
+  assert.equal(await waiting.evaluate(() => localStorage.getItem("token")), null);
   const link = await voltmesh("clinic", ["page"]);
   const page = await visit(link, phone);
   await see(page, "#name", "clinic");
-  const hasTicket = () => localStorage.getItem("token")?.startsWith("once.");
-  assert.equal(await page.evaluate(hasTicket), true);
-  await start("home");
-  while (await page.evaluate(hasTicket)) await page.waitForTimeout(100);
   await signOut(page);
   await isDead(page, link);
 });

@@ -58,7 +58,6 @@ async function request(method, path, { body, headers, wait = 0 }) {
   } catch (cause) {
     throw new Error("the node does not answer", { cause });
   }
-  if (response.status === 401 && !headers?.Authorization) await tradeTicket(); // this call may have crossed that trade
   if (response.status === 401 && !headers?.Authorization && token === localStorage.getItem("token")) {
     localStorage.removeItem("token"); // the node has a new one
     location.reload();
@@ -103,11 +102,10 @@ export function tokenIn(text) {
  * A ticket is what a link holds in place of a token, since the browser's history keeps links.
  * @param {string} token
  */
-export const isTicket = (token) => token.startsWith("once.");
+const isTicket = (token) => token.startsWith("once.");
 
 /**
  * Trades a ticket for its token. The claim lets only this browser ask again, until it has signed in.
- * A node that is catching up trades none, and the ticket then stands for the token until tradeTicket succeeds.
  * @param {string} ticket
  * @returns {Promise<string>}
  */
@@ -118,18 +116,10 @@ async function redeem(ticket) {
   try {
     return (await call("POST", "redeem", { headers })).token;
   } catch (error) {
-    if (error instanceof Refusal && error.status === 503) return ticket;
-    throw error;
+    if (!(error instanceof Refusal && error.status === 503)) throw error;
+    const remedy = "press Open in a moment, or scan or paste your token here, or get a new link";
+    throw new Error(`the node cannot check this link until it has caught up: ${remedy}`, { cause: error });
   }
-}
-
-/** Trades the ticket that this browser may still have in place of its token. If that is refused, so is the next call. */
-export async function tradeTicket() {
-  const ticket = localStorage.getItem("token") ?? "";
-  const token = isTicket(ticket) ? await redeem(ticket).catch(() => ticket) : ticket;
-  if (token === ticket || localStorage.getItem("token") !== ticket) return;
-  localStorage.setItem("token", token);
-  localStorage.removeItem("claim");
 }
 
 /**
@@ -156,7 +146,7 @@ export async function signIn(text) {
   }
   localStorage.setItem("token", token);
   localStorage.setItem("came by", given);
-  if (!isTicket(token)) localStorage.removeItem("claim");
+  localStorage.removeItem("claim");
 }
 
 /** Says which node the token is for. One address can lead to several in turn, as through a tunnel. */

@@ -22,7 +22,6 @@ const recordOf = (link) => `link ${[...tokenIn(link)].reduce((sum, letter) => (3
 
 /**
  * The node itself refuses a ticket that comes again. A link that holds a token, as 0c78beb7 printed them, only this browser can.
- * The same goes for a ticket that a node which was catching up has not traded.
  * @param {string} link that has come by the address bar, and was good
  */
 export function noteLink(link) {

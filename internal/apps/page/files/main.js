@@ -2,7 +2,7 @@
 
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
-import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode, tradeTicket } from "./api.js";
+import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode } from "./api.js";
 import { allUnread, book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
 import { copy, offerScan } from "./codes.js";
@@ -122,7 +122,6 @@ async function refreshOwner() {
 }
 
 async function refresh() {
-  await tradeTicket();
   if (document.hidden && book.kept && !book.full) return; // else only this finds what is urgent
   try {
     await (isPerson() ? refreshPerson().then(show) : refreshOwner());
