@@ -17,6 +17,8 @@ const (
 	KeyChoices
 	// Passes says which tokens, forwards and links are revoked.
 	Passes
+	// Invitations has what has been said about each name.
+	Invitations
 )
 
 // The tables of the page's conversations.

@@ -224,6 +224,13 @@ func (r *Register) Unlogged() (c state.Change, due bool) {
 	return state.Change{Put: c.Put[:min(len(c.Put), mostInAChange)]}, c.Put != nil
 }
 
+// Logged reports whether the tables are known to lack nothing.
+func (r *Register) Logged(tables *state.Store) bool {
+	_, next, err := tables.Changes(0, table, r.cursor, 1)
+	_, due := r.Unlogged()
+	return err == nil && next == r.cursor && !r.stale && !due
+}
+
 // Text is for the file. It is not ok before the file has been read, which it would otherwise replace with less.
 func (r *Register) Text() (_ string, ok bool) {
 	var text strings.Builder
