@@ -73,3 +73,6 @@ func (n *Node) SafeAlone() bool { return n.mail.SafeAlone() }
 
 // Stopping comes before an orderly stop. The write that the next Advance begins, if any, should be waited for.
 func (n *Node) Stopping(now time.Duration) { n.mail.Stopping(now) }
+
+// HalfOpen reports whether new mail flows while a catch-up still waits for some friend.
+func (n *Node) HalfOpen() bool { return n.mail.HalfOpen() }

@@ -33,6 +33,9 @@ type World struct {
 	Own     *Node
 	Friends [3]*Node
 
+	// HalfOpen is that of [maillog.Config], from the next boot on.
+	HalfOpen bool
+
 	newUser  func() User
 	user     User
 	openings int
@@ -87,7 +90,7 @@ func New(newUser func(w *World) User) *World {
 // Boot starts the log's node on that disk, and runs until the log is open or waits for a friend.
 func (w *World) Boot(m *disk.Memory, origin disk.Origin) {
 	w.Own.Memory, w.user, w.openings, w.boots = m, nil, 0, w.boots+1
-	config := maillog.Config{Keys: Self.Keys, Random: identity.Seed{w.boots}, Origin: origin}
+	config := maillog.Config{Keys: Self.Keys, Random: identity.Seed{w.boots}, Origin: origin, HalfOpen: w.HalfOpen}
 	for _, n := range w.Friends {
 		config.Friends = append(config.Friends, n.name)
 	}
@@ -148,6 +151,10 @@ func (w *World) advance() (next time.Duration) {
 				w.user.Replay(record)
 			}
 			w.user.Open(w.Now)
+		}
+		if u, ok := w.user.(interface{ HearOld(maillog.Record) }); ok {
+			for !w.Log.OldStep(u.HearOld) {
+			}
 		}
 		next = w.user.Advance(w.Now)
 	}

@@ -22,5 +22,5 @@ func (b *Box) Called(now time.Duration, name identity.Name, proof []byte) {
 // Asks reports whether a catch-up has a use for that name.
 func (b *Box) Asks(name identity.Name) bool { return b.log.Guard.Asks(name) }
 
-// Behind reports whether the log is closed for more than an ordinary start.
-func (b *Box) Behind() bool { return !b.log.Open() && !b.log.Guard.Starting() }
+// Behind reports whether the log is half open, or closed for more than an ordinary start.
+func (b *Box) Behind() bool { return b.log.HalfOpen() || !b.log.Open() && !b.log.Guard.Starting() }

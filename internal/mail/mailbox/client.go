@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -15,8 +16,9 @@ import (
 
 // While the log is closed, a few offers wait: until an ordinary start is over, and otherwise for a moment.
 const (
-	maxEarlyOffers = 32
-	offerPatience  = 3 * time.Second
+	maxEarlyOffers  = 32
+	maxPausedOffers = 256 // as a half-open log changes its term, with its clients at work
+	offerPatience   = 3 * time.Second
 )
 
 type earlyOffer struct {
@@ -31,9 +33,9 @@ func (b *Box) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted,
 	switch err := outbox.Check(&offer); {
 	case err != nil:
 		b.refuse(done, err)
-	case b.outbox != nil && len(b.earlyOffers) == 0:
+	case b.outbox != nil && len(b.earlyOffers) == 0 && !b.log.Guard.Draining():
 		b.desk.Send(now, now, &offer, done)
-	case b.outbox != nil || len(b.earlyOffers) < maxEarlyOffers:
+	case b.outbox != nil || len(b.earlyOffers) < maxEarlyOffers || b.log.Guard.Pausing() && len(b.earlyOffers) < maxPausedOffers:
 		b.earlyOffers = append(b.earlyOffers, earlyOffer{offer, now, done})
 	default:
 		b.refuse(done, b.log.Closed(now))
@@ -59,6 +61,8 @@ func (b *Box) lapsed(now time.Duration, o *earlyOffer) bool {
 func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
 	for ; len(b.earlyOffers) > 0; b.earlyOffers = b.earlyOffers[1:] {
 		switch o := &b.earlyOffers[0]; {
+		case b.log.Guard.Draining(): // it soon pauses
+			return wire.Never
 		case b.outbox != nil && b.lapsed(now, o):
 			b.refuse(o.done, &mail.Closed{Cause: "a token was found to be revoked while the offer waited"})
 		case b.outbox != nil:
@@ -183,10 +187,10 @@ func (b *Box) GiveUp(now time.Duration, friend identity.Name) error {
 // Status describes the box.
 func (b *Box) Status(now time.Duration) mail.Status {
 	s := b.counts
-	s.CaughtUp, s.Closed = b.inbox != nil, b.log.Closed(now)
+	s.CaughtUp, s.Closed = b.inbox != nil && !b.log.HalfOpen(), cmp.Or(b.log.Closed(now), b.log.Unfinished(now))
 	s.Keepers, s.Covered, s.KeptBytes = b.log.Copier.Keepers(), b.log.Copier.Covered(), int(min(b.keeper.Bytes(), math.MaxInt))
 	s.DiskFull, s.FullFriends = !b.log.Room(maillog.Ordinary, mail.MaxBody), b.log.Copier.FullFriends()
-	if s.MuteFriends = b.log.Friends.MuteFriends(); s.CaughtUp {
+	if s.MuteFriends = b.log.Friends.MuteFriends(); b.inbox != nil {
 		s.Withheld = b.inbox.Withholds()
 		b.inbox.Describe(&s)
 		b.couriers.Describe(&s)

@@ -45,13 +45,13 @@ func (g *Guard) Called(now time.Duration, name identity.Name, held keeper.State)
 	if !slices.Contains(asked, name) || g.phase == cloned || g.catchUp != nil && g.catchUp.stage == agreed {
 		return
 	}
-	if g.phase == behind && g.sign.AtBoot && !g.state.Began(local.Restored) { // only data/ was lost, so it can only be a former friend
+	if g.CatchingUp() && g.sign.AtBoot && !g.state.Began(local.Restored) { // only data/ was lost, so it can only be a former friend
 		if c := g.catchUp; c != nil && g.roster.friend(name) == nil && len(c.callers) <= mostAsked {
 			c.callers[name] = caller{highest: held.Highest, retired: retired[name]}
 		}
 		return
 	}
-	if g.phase != behind {
+	if !g.CatchingUp() {
 		t := &g.state.Term
 		known := slices.Contains(g.friends.former, name) || retired[name].Less(g.friends.retired[name]) || g.putsOff(name, held.Highest)
 		if !g.friends.Heard() || known || len(g.roster.friends) == mostAsked || !g.lacks(held.Highest) && !t.Unseen(held.Highest) {
@@ -109,5 +109,5 @@ func (fs *Friends) askNeededCallers(now time.Duration, c *catchUp) {
 // Asks reports whether a catch-up has a use for that name.
 func (g *Guard) Asks(name identity.Name) bool {
 	f := g.roster.friend(name)
-	return g.phase == behind && f != nil && !f.excused()
+	return g.CatchingUp() && f != nil && !f.excused()
 }

@@ -43,12 +43,12 @@ func (fs *Friends) withSignature(r *request, m *keeper.Message) []*keeper.Messag
 	f := r.to
 	dropsProof := m.Verb == keeper.Drop && r.highest.Less(m.Floor)
 	unreadable := len(m.Patches) > 0 && !f.signed // to 891f273, which an image from before this boot may have
-	if fs.stance.phase != open && m.Verb == keeper.Friends {
+	if !fs.stance.Working() && m.Verb == keeper.Friends {
 		listed := *m
 		listed.Friends = fs.secrets.withGist(m.Friends, fs.gist(m.Safe))
 		return []*keeper.Message{&listed}
 	}
-	if fs.stance.phase != open || !dropsProof && !unreadable && m.Verb != keeper.Mark && m.Verb != keeper.Refill && m.Verb != keeper.Friends {
+	if !fs.stance.Working() || !dropsProof && !unreadable && m.Verb != keeper.Mark && m.Verb != keeper.Refill && m.Verb != keeper.Friends {
 		return []*keeper.Message{m}
 	}
 	f.signed = f.signed || r.highest.Boot == fs.boot

@@ -12,10 +12,15 @@ const mountIt = ": mount it, or unmount any that covers it. If it is gone for go
 
 // Closed says why the log is not open, and whom it waits for.
 func (g *Guard) Closed(now time.Duration) *mail.Closed {
-	closed := &mail.Closed{Cause: g.state.Cause, Behind: g.phase == behind}
-	switch {
-	case g.Open():
+	if g.Open() {
 		return nil
+	}
+	return g.describe(now)
+}
+
+func (g *Guard) describe(now time.Duration) *mail.Closed {
+	closed := &mail.Closed{Cause: g.state.Cause, Behind: g.CatchingUp()}
+	switch {
 	case g.phase == open:
 		return &mail.Closed{Cause: g.holdCause}
 	case g.phase == cloned:

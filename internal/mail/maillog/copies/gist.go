@@ -108,7 +108,7 @@ func (fs *Friends) gist(safe mark.Mark) (g gist) {
 	if safe.None() && len(fs.delivered) == 0 {
 		return g
 	}
-	if c := fs.listener.copying(); fs.stance.phase == open {
+	if c := fs.listener.copying(); fs.stance.Working() {
 		r := c.row
 		if r.Reached(batch.Safe, safe) {
 			safe = mark.Mark{}
@@ -122,7 +122,7 @@ func (fs *Friends) gist(safe mark.Mark) (g gist) {
 			}
 		}
 		if c.outcomeLasts != nil {
-			fs.delivered = slices.DeleteFunc(fs.delivered, func(s Settled) bool { return c.outcomeLasts(s.Number) })
+			fs.delivered = slices.DeleteFunc(fs.delivered, func(s Settled) bool { return c.settledForGood(s.Number) })
 		}
 	}
 	for _, s := range fs.delivered {
@@ -140,7 +140,7 @@ func (c *Copier) WatchOutcomes(lasts func(number mark.Mark) bool) { c.outcomeLas
 // CanName reports whether the marks have room for a further settled letter.
 func (c *Copier) CanName() bool {
 	d := &c.friends.delivered
-	for len(*d) > 0 && c.outcomeLasts != nil && c.outcomeLasts((*d)[0].Number) {
+	for len(*d) > 0 && c.outcomeLasts != nil && c.settledForGood((*d)[0].Number) {
 		*d = (*d)[1:]
 	}
 	return len(*d) < mostSettled
@@ -149,4 +149,9 @@ func (c *Copier) CanName() bool {
 // NoteSettled has the marks name a letter that a friend may hold, from before its outcome is Safe until that has a copy.
 func (c *Copier) NoteSettled(number mark.Mark, verdict byte) {
 	c.friends.delivered.add(Settled{number, verdict})
+}
+
+// settledForGood is false for a letter from before the loss, of which a half-open outbox knows nothing.
+func (c *Copier) settledForGood(number mark.Mark) bool {
+	return (!c.term.HalfOpen() || c.term.Own(number.Term)) && c.outcomeLasts(number)
 }

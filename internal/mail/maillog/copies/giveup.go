@@ -63,7 +63,7 @@ func (g *Guard) reprieve(f *friend) bool {
 // endReprieves gives such a friend up again once it stops answering.
 func (g *Guard) endReprieves(now time.Duration) {
 	for _, name := range g.state.GivenUp {
-		if f := g.roster.friend(name); f != nil && g.awaits(f) && g.roster.answering&f.bit == 0 {
+		if f := g.roster.friend(name); f != nil && g.awaits(f) && g.roster.present&f.bit == 0 {
 			g.doWithout(now, f)
 		}
 	}
@@ -71,8 +71,11 @@ func (g *Guard) endReprieves(now time.Duration) {
 
 // heldUpByDisk reports whether friends may be silent only because a catch-up has no room to ask them for more. One with no
 // link may be in reach through the mesh.
-func (g *Guard) heldUpByDisk(now time.Duration) bool { return g.phase == behind && g.disk.Stuck(now) }
+func (g *Guard) heldUpByDisk(now time.Duration) bool { return g.CatchingUp() && g.disk.Stuck(now) }
 
 func (g *Guard) awaits(f *friend) bool {
-	return g.phase == behind && (g.catchUp == nil && !f.excused() || g.catchUp != nil && g.catchUp.awaits(f))
+	if g.HalfOpen() && g.roster.absent()&f.bit != 0 { // it must store the whole term
+		return true
+	}
+	return g.CatchingUp() && (g.catchUp == nil && !f.excused() || g.catchUp != nil && g.catchUp.awaits(f))
 }

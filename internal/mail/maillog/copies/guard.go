@@ -32,6 +32,8 @@ const (
 	starting phase = iota // nothing contradicts the disk so far
 	open
 	behind
+	halfOpen // and still behind; see half.go
+	draining // likewise, and about to pause
 	cloned
 )
 
@@ -80,6 +82,10 @@ type Guard struct {
 	knewOfIt bool     // the loss, from its start on; see past.Sign
 	forsaken bool     // the absent disk; see disk.Write.Provisional
 
+	opensHalf bool      // see Config
+	lodged    mark.Term // the last half-open term that this boot has made
+	pause
+
 	notices      *identity.Notices
 	noticesUntil time.Duration // see ExpectNotices
 }
@@ -97,7 +103,12 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 	switch {
 	case g.origin.Suspect != "":
 		g.closeAtBoot(now, g.origin.Suspect)
+	case g.ownsHalf() && g.disk.Unmended(found):
+		g.closeAtBoot(now, "the store was damaged")
 	case g.state.Cause != "":
+		if g.halfAt = now + halfOpenAfter; g.ownsHalf() {
+			g.halfAt = now + openAfterAnswer
+		}
 		g.phase, g.roster.everyone, g.sign.AtBoot = behind, true, g.state.Began(local.KnownAtBoot)
 		if g.disk.Unmended(found) { // a later state may be lost
 			g.state.Sightings = nil
@@ -119,14 +130,14 @@ func (g *Guard) makeLog(found *local.Scan) {
 	g.copier.restart(g.state.Alone)
 }
 
-// Behind reports whether the log is catching up.
+// Behind reports whether the log is closed to catch up.
 func (g *Guard) Behind() bool { return g.phase == behind }
 
 // Provisional is for [disk.Write].
 func (g *Guard) Provisional() bool { return g.phase == behind && g.origin.Unmounted && !g.forsaken }
 
 // Open reports whether the log may be read and written.
-func (g *Guard) Open() bool { return g.phase == open && g.holdCause == "" }
+func (g *Guard) Open() bool { return g.Working() && g.holdCause == "" }
 
 // Starting reports whether the log has yet to open, with no sign so far that it is behind.
 func (g *Guard) Starting() bool { return g.phase == starting }
@@ -173,7 +184,7 @@ func (g *Guard) Advance(now time.Duration) {
 	if g.friends.dirty = g.friends.dirty || now >= g.lookAt; !g.friends.dirty {
 		return
 	}
-	if g.roster.watch(now) {
+	if g.roster.halfOpen = g.HalfOpen(); g.roster.watch(now) {
 		g.friends.recount()
 	}
 	if g.phase == starting && !g.needsAWitness() {
@@ -185,10 +196,10 @@ func (g *Guard) Advance(now time.Duration) {
 			}
 		}
 	}
-	switch g.phase {
-	case behind:
+	if g.CatchingUp() {
 		g.advanceCatchUp(now)
-	case open:
+	}
+	if g.Working() {
 		g.copier.raise(now)
 	}
 	g.copier.watchTold()
@@ -238,9 +249,14 @@ func (g *Guard) Flush(now time.Duration, heldOff, replaying bool) (next time.Dur
 			g.lookAt = now + 1 // for the users to see that
 		}
 	case g.catchUp != nil && !g.unproven:
-		g.lookAt = g.catchUp.next()
+		if g.lookAt = g.catchUp.next(); now < g.openHalfAt(g.catchUp) {
+			g.lookAt = min(g.lookAt, g.openHalfAt(g.catchUp))
+		}
 	}
-	if g.phase == open {
+	if g.HalfOpen() {
+		g.lookAt = min(g.lookAt, g.lookAgainHalf(now))
+	}
+	if g.Working() {
 		g.lookAt = min(g.lookAt, g.copier.raiseAt())
 	}
 	g.friends.dirty = false

@@ -40,7 +40,7 @@ func (g *Guard) hear(now time.Duration, f *friend, m keeper.Message) {
 	case m.Verb == keeper.Answer && !f.answered:
 		g.hearAnswer(now, f, &m)
 	case m.Verb == keeper.Batch && g.catchUp != nil && g.catchUp.wants(f, m.Run):
-		g.hearBatch(f, &m)
+		g.hearBatch(now, f, &m)
 	case m.Verb == keeper.Batch && g.catchUp == nil && f.peeks(m.Run):
 		f.hearParcel(&m)
 	}
@@ -64,8 +64,11 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	list, gist := g.secrets.cutGist(m.Friends)
 	g.hearGist(gist)
 	m.Friends, m.Highest = list, mark.Max(m.Highest, m.Safe)
-	contradicts := g.phase != behind && (m.Term > g.row.Head.Term || g.lacks(m.Highest))
+	contradicts := !g.CatchingUp() && (m.Term > g.row.Head.Term || g.lacks(m.Highest))
 	switch {
+	case g.contradictsHalf(&held, m.Highest, signed):
+		g.believe(now, f, m.Life, true)
+		return
 	case contradicts && max(m.Term, m.Highest.Term) > g.row.Head.Term && g.state.Term.Overrules(f.name, &held):
 		if held.ID > g.row.Head.Term && !f.knownIn(m.Life) { // its term is void, but its mail is not
 			g.believe(now, f, m.Life, false)
@@ -76,12 +79,12 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	case contradicts && (held.ID > g.row.Head.Term || g.lacks(signed)):
 		g.believe(now, f, m.Life, true)
 		return
-	case g.phase == behind && held.ID > max(g.friends.topTerm, g.state.Term.ID) && f.knownIn(m.Life): // the other copy has caught up too
+	case g.CatchingUp() && held.ID > max(g.friends.topTerm, g.state.Term.ID) && f.knownIn(m.Life): // the other copy has caught up too
 		g.stopAsClone(now, f)
 		return
-	case g.phase != behind && g.askForProof(now, f, m):
+	case !g.CatchingUp() && g.askForProof(now, f, m):
 		return
-	case g.phase != behind && g.secrets.departed(m.Friends):
+	case !g.CatchingUp() && g.secrets.departed(m.Friends):
 		g.closeForDepartures(now, f)
 		return
 	case contradicts:
@@ -96,6 +99,9 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	f.undecided = len(m.Unsynced) > 0 && !f.knownIn(m.Life)
 	g.friends.noteAnswer(now, f, m)
 	if c := g.catchUp; c != nil {
+		if g.barUnlessCarried(f, m, c.heldBy(f, m, held), err == nil); g.HalfOpen() {
+			g.hearHalf(f, m)
+		}
 		g.noteParting(f, m)
 		g.noteSighting(now, f, m)
 		c.Blind = c.Blind || g.secrets.departed(m.Friends)
@@ -113,14 +119,17 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	g.copier.hear(f, m)
 }
 
-func (g *Guard) hearBatch(f *friend, m *keeper.Message) {
-	b := &batch.Batch{Run: m.Run}
+func (g *Guard) hearBatch(now time.Duration, f *friend, m *keeper.Message) {
+	b := &batch.Batch{Run: m.Run, Came: true}
 	body, err := g.secrets.OpenBatch(m)
 	if err != nil {
 		g.catchUp.damaged(f)
 		return
 	}
-	f.sent(m.Run)
+	if f.sent(m.Run); g.ownsHalf() && g.state.Term.Own(b.Term) && !g.catchUp.Found.Marks.Has(b.Mark) {
+		g.close(now, string(f.name)+" holds mail that this node's disk lacks")
+		return
+	}
 	if g.catchUp.Found.Add(b, body, true) {
 		b.Body = body
 		g.disk.Add(b)

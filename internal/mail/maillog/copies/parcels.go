@@ -65,7 +65,7 @@ func (c *Copier) needsParcels(f *friend) bool {
 	return f.peek != nil || len(f.parcels) > 0 && c.row.SomeKept(&f.uncopied, func(b *batch.Batch) bool { return b.Holders&f.bit == 0 && !c.WellCopied(b) })
 }
 
-// Writable reports whether records may be appended, whether or not the log is held.
+// Writable reports whether records may be appended to a whole log, whether or not it is held.
 func (g *Guard) Writable() bool { return g.phase == open }
 
 // Hold keeps the log closed to its other users, for that cause, and neither trims nor copies it. So no friend is

@@ -109,7 +109,7 @@ func (s *Secrets) open(purpose byte, sealed []byte, about ...byte) *wire.Reader 
 }
 
 func (s *Secrets) sealTerm(t *past.Term) *keeper.Message {
-	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.ID, Era: t.Era}, Sealed: s.seal('n', t.Append(nil))}
+	return &keeper.Message{Verb: keeper.Term, State: keeper.State{Term: t.ID, Era: t.PublicEra()}, Sealed: s.seal('n', t.Append(nil))}
 }
 
 func (s *Secrets) openTerm(id mark.Term, sealed []byte) (past.Term, error) {

@@ -30,10 +30,15 @@ func (g *Guard) Misses(m mark.Mark) (misses, asked bool) {
 }
 
 // Vouch takes a mark that this node is known to have made, and reports whether the log has it. If not, the node is
-// behind from now on.
+// behind from now on. A half-open log only pauses for a term that it does not know of, and goes on above that.
 func (g *Guard) Vouch(now time.Duration, m mark.Mark, safe bool, witness string) (has bool) {
 	if !g.lacks(m) {
 		return true
+	}
+	if g.HalfOpen() && m.Term > g.row.Head.Term { // that is from before the loss, or the friends will show otherwise
+		g.aim, g.above = raiseTerm, m.Term
+		g.pauseNow(now)
+		return false
 	}
 	g.Contradict(now, witness)
 	g.sign.Mark, g.sign.safe, g.sign.ShownTo = m, safe, g.boot
@@ -61,11 +66,14 @@ func (g *Guard) stopAsClone(now time.Duration, f *friend) {
 
 // close writes down that the node is behind. The copies that it holds for friends may be old too, so its epoch changes.
 func (g *Guard) close(now time.Duration, cause string) {
-	if g.phase == open {
+	if g.Working() {
 		g.origin.Holders = g.Holders()
 	}
+	if g.pause = (pause{halfAt: now + halfOpenAfter}); g.ownsHalf() {
+		g.sign = sign{}
+	}
 	g.state.Cause, g.state.Epoch, g.state.Tombstones, g.disk.Restate = cause, g.random.Uint64(), "", true
-	if g.state.Circumstances &= local.Restored; g.phase != behind {
+	if g.state.Circumstances &= local.Restored; !g.CatchingUp() {
 		g.state.GivenUp = nil
 	}
 	g.phase, g.life, g.catchUp = behind, g.random.Uint32()|1, nil

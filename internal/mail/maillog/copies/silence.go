@@ -16,7 +16,7 @@ func (fs *Friends) Unanswered(now time.Duration) bool {
 // MuteFriends are those whose links are up, and that have long owed an answer or have no store.
 func (fs *Friends) MuteFriends() (names []identity.Name) {
 	for _, f := range fs.roster.friends {
-		if fs.stance.phase == open && fs.roster.mute&f.bit != 0 && !f.dropped {
+		if fs.stance.Working() && fs.roster.mute&f.bit != 0 && !f.dropped {
 			names = append(names, f.name)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-func (c *Copier) logIsOpen() bool { return c.friends.stance.phase == open }
+func (c *Copier) logIsOpen() bool { return c.friends.stance.Working() }
 
 // Copies is a number of disks that hold a Durable record, this node's included. Those of a record that is not Safe
 // don't count, as a catch-up may find a hole before it.
@@ -51,7 +51,7 @@ func (c *Copier) Copied(home batch.Home) bool {
 // Uncopied reports whether some record may have been Confirmed, in this boot or an earlier one, of which no friend
 // has a copy or a mark.
 func (c *Copier) Uncopied() bool {
-	if !c.logIsOpen() || c.untold || c.owesMark() || c.SafeAlone() {
+	if c.friends.stance.phase != open || c.untold || c.owesMark() || c.SafeAlone() {
 		return true
 	}
 	unsafe := c.row.Batches[c.row.After(batch.Safe):]
@@ -107,7 +107,7 @@ func (c *Copier) Keepers() (names []identity.Name) {
 
 // Covered reports whether each batch is Kept and at a friend that is not away, and the friends in reach need nothing more.
 func (c *Copier) Covered() bool {
-	if !c.logIsOpen() || c.row.Backlog > 0 || c.roster.those(func(f *friend) bool { return f.up && f.owes() || f.answered && !f.whole }) != 0 {
+	if c.friends.stance.phase != open || c.row.Backlog > 0 || c.roster.those(func(f *friend) bool { return f.up && f.owes() || f.answered && !f.whole }) != 0 {
 		return false
 	}
 	return !slices.ContainsFunc(c.row.Batches, func(b *batch.Batch) bool { return b.Holders&^c.roster.away[0] == 0 })

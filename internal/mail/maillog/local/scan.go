@@ -51,7 +51,7 @@ func (d *Disk) ScanStep() *Scan {
 		bytes += len(record)
 		if s, err := parseState(record); err == nil {
 			found.State, found.stated, d.stateAt = s, true, index
-			if s.Cause != "" {
+			if s.Cause != "" && !s.Began(OwnsHalf) {
 				found.behindAt = index
 			}
 		} else if run, body, err := ParseOnDisk(record); err == nil {

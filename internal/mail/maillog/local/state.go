@@ -54,6 +54,8 @@ const (
 	Restored                              // see disk.Origin
 	MovedWhole                            // its disk is a copy of all that it had at an orderly stop
 	MayHaveRun                            // no catch-up has begun, and the log has never opened; see disk.Origin
+	OwnsHalf                              // its term is half open, and nothing shows that the disk lacks any of that
+	LeftHalf                              // and no more may be written in that term
 )
 
 // Began reports whether the catch-up that is under way began so.

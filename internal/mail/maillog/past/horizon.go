@@ -101,6 +101,9 @@ func (h *horizon) see(m mark.Mark) *end {
 
 // Unseen reports whether a mark is of an earlier term, and no catch-up has ruled on it.
 func (t *Term) Unseen(m mark.Mark) bool {
+	if t.HalfOpen() && !t.Own(m.Term) { // it rules on none of those, and nothing is lacking from its own log
+		return false
+	}
 	return t.holes.Has(m) || m.Term < t.ID && !keeper.IsParcel(m) && len(t.ends) > 0 && t.ends[0].term <= m.Term && t.end(m.Term).vague < m.Place && !t.boots.Has(m)
 }
 
@@ -127,8 +130,12 @@ func (t *Term) Late(m mark.Mark) (keptIn mark.Term, unplaced bool) {
 	return 0, false
 }
 
-// Lacked reports whether a key that turned up late was missing in a term after its own.
+// Lacked reports whether a key that turned up late was missing in a term after its own. So was all from before the loss, in
+// a half-open term.
 func (t *Term) Lacked(in mark.Term, key mark.Mark) bool {
+	if h := t.half(in); h != nil {
+		return key.Term < in && !h.has(key)
+	}
 	return key.Term < in && slices.ContainsFunc(t.tails, func(late tail) bool { return late.since <= in && in < late.in && late.has(key) })
 }
 
@@ -159,6 +166,9 @@ func (t *Term) KnewAsMuch(m, later mark.Mark) bool {
 
 // descends reports whether the log has come from a term, so that its tails say all that was missing there.
 func (t *Term) descends(from mark.Term) bool {
+	if t.HalfOpen() {
+		return from < t.ID && t.Own(from)
+	}
 	if len(t.ends) == 0 || from < t.ends[0].term { // of earlier releases
 		return from < t.ID
 	}
@@ -182,7 +192,9 @@ func (t *Term) BootsInLine(present Lineage) (boots []mark.Mark) {
 
 // Had reports whether the log had, in that term, a key that it has now. If that is not known, it did not.
 func (t *Term) Had(in mark.Term, key mark.Mark) bool {
-	switch {
+	switch h := t.half(in); {
+	case h != nil:
+		return h.has(key)
 	case in == t.ID || in == key.Term:
 		return true
 	case t.descends(in):
@@ -195,6 +207,9 @@ func (t *Term) Had(in mark.Term, key mark.Mark) bool {
 
 // HadAll reports whether Had is true of all keys that are not of a later term.
 func (t *Term) HadAll(in mark.Term) bool {
+	if t.half(in) != nil {
+		return t.HalfOpen()
+	}
 	return in == t.ID || t.descends(in) && !slices.ContainsFunc(t.tails, func(late tail) bool { return in < late.in })
 }
 
