@@ -12,7 +12,7 @@ import (
 
 // copying returns the copier that is at work.
 func (g *Guard) copying() *Copier {
-	if g.catchUp != nil && g.catchUp.stage != asking {
+	if g.catchUp != nil && (g.catchUp.stage != asking || g.catchUp.lodging) {
 		return &g.catchUp.copier
 	}
 	return g.copier

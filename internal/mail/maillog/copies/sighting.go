@@ -24,6 +24,9 @@ func (g *Guard) noteSighting(now time.Duration, f *friend, m *keeper.Message) {
 	all := g.state.Sightings
 	i := slices.IndexFunc(all, func(s local.Sighting) bool { return s.Friend == f.name })
 	seen := local.Sighting{Friend: f.name, Life: m.Life, Clock: m.Clock, Closed: max(f.askedAt, f.leftAt) - g.closedAt, Latest: mark.Max(m.Highest, mark.Mark{Term: m.Term})}
+	if i >= 0 && g.ownsHalf() && g.state.Term.Own(m.Term) { // the log has been open only half, and knows of all that
+		seen.Latest = all[i].Latest
+	}
 	switch {
 	case i < 0 && len(all) == local.MostSightings:
 	case i < 0:
