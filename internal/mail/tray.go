@@ -21,6 +21,8 @@ const (
 	PorterTray
 	// MaxTray is the highest of a person.
 	MaxTray Tray = 1<<40 - 1
+	// DormantTray stands for anybody whom a half-open node has not been given since its loss. It takes no mail.
+	DormantTray = MaxTray + 1
 
 	// MaxPeople is how many a node can have.
 	MaxPeople = 1000

@@ -12,10 +12,10 @@ import (
 
 var upgradeTable = &state.Table{ID: state.ReaderUpgrade, Class: state.Reserved, Quota: state.Quota{Rows: 2, Bytes: 100, Tombstones: 1}}
 
-// noted is true for a closed node, so that no reader is implied.
+// noted is true unless the node is whole, so that no reader is implied.
 func (r Readers) noted(now time.Duration, fact string) bool {
 	_, found, err := r.box.Row(now, state.Key{Table: upgradeTable, Name: fact})
-	return found || err != nil
+	return found || err != nil || r.box.HalfOpen()
 }
 
 // impliesDefault reports whether a tray with no stored reader may have had Default under format 4.

@@ -60,6 +60,7 @@ func (p *play) callAlert(s *station, a *alert, call history.Call, record func(hi
 			o := history.Offer{Row: a.first + i, At: at, Answered: p.now(s), Answer: answerOf(err)}
 			if err == nil {
 				o.ID, o.Copies = history.IDOf(w.id), 1 // the answer names no more
+				o.Partial = s.node.HalfOpen()
 			}
 			record(o)
 		}

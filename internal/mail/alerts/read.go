@@ -19,7 +19,7 @@ func (s *Sender) Alert(now time.Duration, id string) (mail.AlertState, error) {
 		return mail.AlertState{}, errDrafting
 	}
 	if a == nil {
-		return mail.AlertState{}, s.missingAlert()
+		return mail.AlertState{}, s.missingAlert(now)
 	}
 	a.followedUntil, a.wasRead = now+followedFor, true
 	return s.alertState(now, a, true)
@@ -194,7 +194,10 @@ func (s *Sender) written(r recipient) mail.State {
 }
 
 // missingAlert says why an alert has no record. Its id does not tell its age, so any catch-up may have lost it.
-func (s *Sender) missingAlert() error {
+func (s *Sender) missingAlert(now time.Duration) error {
+	if closed := s.log.Unfinished(now); closed != nil {
+		return closed
+	}
 	if !s.log.Friends.Heard() || s.log.Term() > 0 {
 		return mail.ErrAlertMayBeLost
 	}

@@ -17,8 +17,11 @@ import (
 // What decodes is encoded alike, and no client can make a cursor up.
 func FuzzCursor(f *testing.F) {
 	at := mark.Mark{Term: 1, Place: 7, Boot: 3}
-	f.Add(Cursor{{{In: 1, At: at, Also: at.Next()}}, {{In: 1, At: at}}}.Append(nil))
-	f.Add(Cursor{{{In: 5, At: at}, {In: 1, At: at.Next()}}}.Append(nil))
+	f.Add(Cursor{trailOf(Position{In: 1, At: at, Also: at.Next()}), trailOf(Position{In: 1, At: at})}.Append(nil))
+	f.Add(Cursor{trailOf(Position{In: 5, At: at}, Position{In: 1, At: at.Next()})}.Append(nil))
+	halfOpen := trailOf(Position{In: 1, At: at, Scope: OwnTermButEarly}, Position{At: at})
+	halfOpen.origin = origin{unchecked: true, boots: [mostBoots]uint32{3}, count: 1}
+	f.Add(Cursor{halfOpen}.Append(nil))
 	log := maillog.New(0, maillog.Config{Keys: identity.NewKeys(identity.Seed{})}, quietHost{&disk.Memory{}}, nil)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)
@@ -32,6 +35,11 @@ func FuzzCursor(f *testing.F) {
 			}
 		}
 	})
+}
+
+func trailOf(positions ...Position) (t Trail) {
+	copy(t.list[:], positions)
+	return t
 }
 
 type quietHost struct{ disk.Disk }

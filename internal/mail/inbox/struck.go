@@ -33,7 +33,7 @@ func (in *Inbox) strikeOut(now time.Duration, freed []*verdict, homes []maillog.
 	var old []mark.Mark
 	for _, v := range freed {
 		inItsTerm := func(p feed.Position) bool { return p.In == v.Key.Term && !p.At.Less(v.Key) }
-		if v.Key.Term < in.log.Term() && !slices.ContainsFunc(in.acked[wire.Bit(v.from.name == in.Name, own)][:], inItsTerm) {
+		if v.Key.Term < in.log.Term() && !slices.ContainsFunc(in.acked[wire.Bit(v.from.name == in.Name, own)].Positions(), inItsTerm) {
 			old = append(old, maillog.MarkOf(v.Key))
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func (o *Outbox) missing(number mark.Mark, tag letter.Tag) error {
 	misses, asked := o.log.Guard.Misses(number)
 	switch {
-	case tag.Keyed() && !o.log.Friends.Heard(), misses && !asked:
+	case o.log.HalfOpen(), tag.Keyed() && !o.log.Friends.Heard(), misses && !asked:
 		return mail.ErrNoSuchIDYet
 	case tag.Keyed() && o.mayLackKeys(), misses, number.Term < o.log.Term() && o.forgottenBefore().Less(number):
 		return mail.ErrMayBeLost

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/state"
+)
+
+// Whole is [state.Store.Whole]. It fails while the mail is closed too.
+func (n *Node) Whole(now time.Duration) error {
+	tables, err := n.State(now)
+	if err != nil {
+		return err
+	}
+	return tables.Whole(now)
+}
+
+// Dormant is [state.Store.Dormant]. It is empty while the mail is closed.
+func (n *Node) Dormant(now time.Duration, prefix state.Key) []state.Row {
+	if tables, err := n.State(now); err == nil {
+		return tables.Dormant(prefix)
+	}
+	return nil
+}
+
+// BeforeLoss is [state.Store.BeforeLoss]. It finds nothing while the mail is closed.
+func (n *Node) BeforeLoss(now time.Duration, key state.Key) (_ state.Row, found bool) {
+	if tables, err := n.State(now); err == nil {
+		return tables.BeforeLoss(key)
+	}
+	return state.Row{}, false
+}

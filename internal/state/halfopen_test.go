@@ -1,0 +1,96 @@
+package state
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+var passes = &Table{ID: 5, Class: Reserved, Quota: plenty, Bias: DeleteWins, NoTexts: true}
+
+// drown starts the node on an empty disk while its friend 2 is dark.
+func (w *world) drown() {
+	w.Helper()
+	w.HalfOpen, w.Friends[2].Dark = true, true
+	w.Boot(&disk.Memory{}, disk.Origin{})
+	if w.Wait(12 * time.Second); !errors.Is(w.s.Whole(w.Now), mail.ErrCatchingUp) {
+		w.Fatal("the store is not half open")
+	}
+}
+
+func (w *world) becomeWhole() {
+	w.Helper()
+	w.Friends[2].Dark = false
+	if w.Wait(time.Minute); w.s.Whole(w.Now) != nil {
+		w.Fatal("the store is not whole")
+	}
+}
+
+func (w *world) want(want map[Key]string) {
+	w.Helper()
+	for k, value := range want {
+		if got, _, err := w.s.Get(k); string(got.Value) != value || err != nil {
+			w.Errorf("%s is %q, not %q: %v", k.Name, got.Value, value, err)
+		}
+	}
+}
+
+func (w *world) dormant(table *Table) (names string) {
+	for _, row := range w.s.Dormant(Key{Table: table}) {
+		names += row.Name
+	}
+	return names
+}
+
+func TestOnlyWhatWasGrantedSinceTheLossWorksWhileHalfOpen(t *testing.T) {
+	w := newWorld(t, 0)
+	key := func(name string) Key { return Key{Table: passes, Name: name} }
+	kept, revoked, renewed, removed, restored, fresh := key("a"), key("b"), key("c"), key("d"), key("e"), key("f")
+	for _, k := range []Key{kept, revoked, renewed, removed} {
+		w.commit(put(k, "old"))
+	}
+	w.Friends[0].Dark, w.Friends[1].Dark = true, true
+	w.Wait(time.Minute)
+	w.s.Commit(w.Now, Change{Delete: []Range{Only(revoked), Only(restored)}}, func(error) {})
+	w.Wait(time.Minute)
+	w.Blackout()
+	w.Friends[0].Dark, w.Friends[1].Dark = false, false
+	w.drown()
+
+	w.commit(Change{Put: []Put{{Key: restored, Value: []byte("found"), Born: Beginning}}})
+	if got := w.dormant(passes); got != "abcde" {
+		t.Fatalf("%q are dormant", got)
+	}
+	w.commit(Change{Delete: []Range{Only(removed)}, Put: []Put{{Key: renewed, Value: []byte("new"), Renew: true}, {Key: fresh, Value: []byte("new")}}})
+	for range 2 {
+		w.want(map[Key]string{kept: "", revoked: "", renewed: "new", removed: "", restored: "", fresh: "new"})
+		if got := w.dormant(passes); got != "abe" {
+			t.Errorf("%q are dormant", got)
+		}
+		w.Boot(w.Own.Memory, disk.Origin{})
+		w.Wait(12 * time.Second)
+	}
+
+	w.becomeWhole()
+	w.want(map[Key]string{kept: "old", revoked: "", renewed: "new", removed: "", restored: "", fresh: "new"})
+	if got := w.dormant(passes); got != "" {
+		t.Errorf("%q are dormant in a whole store", got)
+	}
+}
+
+func TestAHalfOpenWriteReplacesNothingThatItDidNotRead(t *testing.T) {
+	w := newWorld(t, 0)
+	k := Key{Table: &Table{ID: 6, Quota: plenty, Merge: func(older, newer []byte) []byte { return []byte(string(older) + string(newer)) }}, Name: "a"}
+	w.commit(put(k, "old"))
+	w.drown()
+	w.commit(put(k, "new"))
+	w.want(map[Key]string{k: "new"})
+	if row, _ := w.s.BeforeLoss(k); string(row.Value) != "old" {
+		t.Errorf("it was %q before the loss", row.Value)
+	}
+	w.becomeWhole()
+	w.want(map[Key]string{k: "oldnew"})
+}
