@@ -165,7 +165,7 @@ With four of the five friends off, 7 of 8 seeds still repeated, where 0c78beb7 h
 |---|---|---|---|---|
 | Before | 4.7 to 6.7 | 0.7 to 1.0 | 18.6; 9.1 | 8 to 9% |
 | Marks after a minute, whatever the load (one seed) | | | 14.8; 5.5 | |
-| **As above** | 4.7 to 6.7 | 0.6 to 0.9 | 18.5; 9.1 | 11 to 12% |
+| **As above** | 4.7 to 6.7 | 0.7 to 1.3 | 18.6; 8.6 | 11 to 12% |
 
 The price is in restarts. A node with five friends that are all off opens after three minutes. The rows below are of eight friends that were writing until they went off, on the default channel, and give the first text of eight seeds.
 

@@ -116,7 +116,8 @@ After a fork, a catch-up dropped the batches that follow a hole, and with them t
 | Option | Result |
 |---|---|
 | Keep those batches for the tables alone | Not built. A term would need one more set of marks, and a letter that was confirmed there would still be lost. |
-| **Delete the rule** (chosen) | A join now keeps every letter, so the model needs it nowhere. A hole in a branch is like any other: with no doubt, the verdicts past it do not count. |
+| Delete the rule (6f3d672b) | The model's notes said that no run needed it, which was wrong. In `ok/doubt-fork-2-letters` the second letter lies past a hole on one branch, and the other branch takes the first, which is then read after it. |
+| **Keep the batches, and ignore only their verdicts** (chosen) | That is how a hole is treated with no doubt. In a fork it holds in doubt too, unless the hole is known to have been Safe. |
 
-Two places had relied on it. What a trim carries past a hole was called unsafe above the highest whole place of the term, which may now lie on the other branch. And a branch whose boot's first record lay in the hole was split into one branch for each batch.
-Both seeds now pass. 1,500 seeds of `--aim disks` from 20,000 had no loss or wrong answer, and their five late ones fail with the rule too (simulated).
+Two places had relied on the old rule. What a trim carries past a hole was called unsafe above the highest whole place of the term, which may now lie on the other branch. And a branch whose boot's first record lay in the hole was split into one branch for each batch.
+Both seeds now pass.

@@ -525,16 +525,21 @@ func (m *model) choose(i int, e *end) (c choice) {
 	c.doubt = c.doubt || !c.kept.covers(e.claimed&current) && !m.without(missSafeMark) || !c.kept.covers(base) && !m.without(missKept)
 	c.doubt = c.doubt || !c.kept.covers(e.noted) && !m.without(witnessIsNoted)
 	pastHoles := c.doubt && !m.without(keepPastHolesInDoubt) || m.without(stopAtHole)
-	if m.without(keepPastHolesInFork) && e.forked(found, c.newest) != 0 {
+	forked, foundOrSafe := e.forked(found, c.newest) != 0, found|c.kept|e.claimed
+	if forked && m.without(keepPastHolesInFork) {
 		current = 0
 	}
 	for b := range e.nBatches {
 		// With no doubt, no verdict past a hole was ever safe. What else lies there may have been confirmed alone.
-		op := e.batches[b].op
-		if !(found & current &^ c.kept).has(b) || !pastHoles && (op == opTake || op == opRefuse) {
+		op, verdictsCount := e.batches[b].op, pastHoles
+		// Nor do verdicts count in a fork, unless the hole was safe: the other branch may have taken the letter that lay in it.
+		if forked && (m.anyDoubt || m.noRoom) && !foundOrSafe.covers(e.batches[b].before) && !m.without(noVerdictPastForkedHole) {
+			verdictsCount = false
+		}
+		if !(found & current &^ c.kept).has(b) || !verdictsCount && (op == opTake || op == opRefuse) {
 			continue
 		}
-		if !pastHoles && m.carriesUnsafe(e, b, c.kept&^c.inert) {
+		if !verdictsCount && m.carriesUnsafe(e, b, c.kept&^c.inert) {
 			continue
 		}
 		c.kept |= 1 << b

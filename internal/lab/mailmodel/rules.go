@@ -76,6 +76,7 @@ const (
 	eraseGivenUp
 	keepGivenUp
 	keepPastHolesInFork
+	noVerdictPastForkedHole
 	refillWhenCopied
 	showRefusal
 	passedElsewhere

@@ -290,6 +290,7 @@ var runs = []run{
 	system("without/cursor-passes-alias", sound, side{1, 0, 1, 0}, 1, 1, receipts, cursor, without(cursorPassesAlias), truthful),
 	system("without/drop-when-replaced", sound, side{1, 0, 1, 0}, 1, 1, noRoom, earlyDeath, patient, trims(1), without(dropWhenReplaced), only(deliveredGone)),
 	system("without/replaced-counts-again", sound, side{1, 0, 2, 0}, 2, 1, noRoom, earlyDeath, patient, trims(1), without(replacedCountsAgain), only(deliveredGone)),
+	system("without/no-verdict-past-forked-hole", sound, side{2, 0, 1, 0}, 1, 2, anyDoubt, unnoticed, cursor, patient, without(noVerdictPastForkedHole), only(outOfOrder)),
 	system("without/keep-past-holes-in-fork", side{1, 0, 1, 0}, sound, 1, 3, noRoom, unnoticed, patient, without(keepPastHolesInFork), only(lostData)),
 	system("without/keep-given-up", sound, side{2, 0, 1, 1}, 2, 1, late, returns, patient, without(keepGivenUp), only(lostData)),
 	system("without/erase-given-up", sound, side{2, 1, 1, 1}, 2, 1, returns, without(eraseGivenUp), outward),
