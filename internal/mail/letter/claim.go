@@ -1,6 +1,8 @@
 package letter
 
 import (
+	"slices"
+
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -85,4 +87,9 @@ func ParseWait(datagram []byte) (w Wait, err error) {
 	w.Era, w.Reason = mark.ReadTerm(r), Reason(r.Byte())
 	w.Asker, w.Serial = readAskerWithSerial(r)
 	return w, r.Err()
+}
+
+// HasPiece reports whether the request brings any letter's body.
+func (q *Request) HasPiece() bool {
+	return slices.ContainsFunc(q.Items, func(item Item) bool { return item.Ask == Take })
 }

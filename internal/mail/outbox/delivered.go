@@ -47,6 +47,10 @@ func (o *Outbox) finish(now time.Duration, m *message, verdict letter.Verdict) {
 	if m.lapse == nil && verdict != letter.Taken {
 		o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, m.to.name
 	}
+	// A replayed letter that is unknown may have been abandoned, and the track that said so may not have been stored.
+	if verdict == letter.Taken || m.left && (plain(verdict) == abandoned || verdict == letter.Unknown && m.isReplayed()) {
+		m.to.track.mayHaveArrived(m.number)
+	}
 	o.dropBody(m)
 	o.unlink(now, m)
 	m.verdict = verdict
