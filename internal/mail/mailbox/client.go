@@ -193,6 +193,7 @@ func (b *Box) Status(now time.Duration) mail.Status {
 	if s.MuteFriends = b.log.Friends.MuteFriends(); b.inbox != nil {
 		s.Withheld = b.inbox.Withholds()
 		b.inbox.Describe(&s)
+		s.HeldUp = b.inbox.HeldUp(now)
 		b.couriers.Describe(&s)
 		b.outbox.Describe(now, &s)
 	}

@@ -14,9 +14,12 @@ const longBurst = 64
 // tellSettled lets a name forget its verdicts, though no letter follows. It says no more than a further letter would.
 func (o *Outbox) tellSettled(now time.Duration, d *destination) {
 	unsettled := o.oldest(d)
-	if oldest := cmp.Or(unsettled, d.decided, d.last.Mark); !oldest.None() {
+	if oldest := o.history.holdBack(d, cmp.Or(unsettled, d.decided, d.last.Mark)); !oldest.None() {
 		o.Serial = (o.Serial + 1) % letter.Serials
 		request := letter.Request{Serial: o.Serial, Current: true, Far: 1, Era: d.era, Oldest: oldest, Heard: d.last}
+		if d.queue != nil {
+			request.Claim = d.queue.claimant.claim()
+		}
 		o.Office.SendWith(now, d.name, post.Receipt, request.AppendHead(nil), post.Hints{})
 	}
 }

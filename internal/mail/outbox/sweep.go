@@ -77,12 +77,12 @@ func (q *queue) askApart(now time.Duration) (next time.Duration) {
 		}
 	}
 	for _, m := range append(first, q.asks[:min(len(q.asks), sweepSize-len(first))]...) {
-		if m.final != nil || !m.cancelled() || !q.o.log.Reached(maillog.Durable, m.number) {
+		if m.final != nil || !m.cancelled() || !q.o.history.mayName(m) || !q.o.log.Reached(maillog.Durable, m.number) {
 			continue
 		}
 		if datagram == nil {
 			q.o.Serial = (q.o.Serial + 1) % letter.Serials
-			request = q.request(m)
+			request = q.request(part{m, -1})
 			datagram = request.AppendHead(nil)
 		}
 		item := q.o.item(now, part{m, -1})

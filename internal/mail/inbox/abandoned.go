@@ -1,0 +1,77 @@
+package inbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A letter that was under way at a loss may have an entry at a friend that has not answered. Its sender may call it unknown, so
+// that later mail can go. Such an entry would come out of order when it turns up, so it is never listed.
+
+const kindAbandoned = batch.AbandonedKind // a sender, and the numbers
+
+// abandoned has those letters. Its records are always live, as an old disk can turn up at any time. It is a [maillog.User].
+type abandoned struct {
+	log      *maillog.Log
+	bySender map[identity.Name]mark.Set
+	live     int
+}
+
+// pass comes just before a letter is taken, and joins its batch. It notes those that are claimed, and lie between the sender's
+// last and that letter. A sender on an image may have had one of the others taken since.
+func (a *abandoned) pass(now time.Duration, s *source, claimed mark.Set, number mark.Mark) {
+	var passed mark.Set
+	for _, run := range claimed {
+		if last := s.lastNumber(); run.Beside(last) {
+			run.Place = max(run.Place, last.Place+1)
+		}
+		if run.Beside(number) {
+			run.Last = min(run.Last, number.Place-1)
+		}
+		if run.Place <= run.Last && s.lastNumber().Less(run.Mark) && run.End().Less(number) {
+			passed.Add(run)
+		}
+	}
+	if passed != nil {
+		a.note(a.log.AppendLazily(now, passed.Append(wire.AppendBytes([]byte{kindAbandoned}, s.name))))
+		a.log.Join()
+	}
+}
+
+func (a *abandoned) note(record maillog.Record) {
+	r := wire.NewReader(record.Data[1:])
+	from := identity.ReadName(r)
+	numbers := a.bySender[from]
+	for _, run := range mark.ReadSet(r) {
+		numbers.Add(run)
+	}
+	a.bySender[from], a.live = numbers, a.live+len(record.Data)+maillog.RecordOverhead
+}
+
+func (a *abandoned) has(v *verdict) bool { return a.bySender[v.from.name].Has(v.number.Mark) }
+
+// Live implements [maillog.User].
+func (a *abandoned) Live() int { return a.live }
+
+// Carry implements [maillog.User].
+func (a *abandoned) Carry(record maillog.Record) []byte {
+	if record.Data[0] != kindAbandoned {
+		return nil
+	}
+	return record.Data
+}
+
+// dropAbandoned is part of Open. A refusal of no era has the letter, and any repeat of its key, called unknown.
+func (in *Inbox) dropAbandoned(now time.Duration, all []*verdict, dropped map[*verdict]bool) {
+	for _, v := range all {
+		if v.unread && in.abandoned.has(v) && !in.gone[v.Key] && !in.acked[others].Passed(in.log, &v.Item) {
+			dropped[v] = true
+			in.write(now, v.from, &record{number: v.number, tag: v.tag, oldest: v.from.oldest, refused: true, era: noEra})
+		}
+	}
+}

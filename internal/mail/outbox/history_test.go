@@ -1,0 +1,148 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+)
+
+// drown loses the node's disk while a friend is off, and opens half.
+func (s *script) drown() {
+	s.Helper()
+	s.Wait(time.Second)
+	s.HalfOpen, s.Friends[2].Dark, s.requests = true, true, nil
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+	if s.Wait(12 * time.Second); !s.Log.HalfOpen() {
+		s.Fatal("it is not half open")
+	}
+}
+
+func (s *script) becomeWhole() {
+	s.Helper()
+	s.Friends[2].Dark = false
+	for waited := 0; !s.Log.Open() || s.Log.HalfOpen(); waited++ {
+		if s.requests = nil; waited > 600 {
+			s.Fatal("it is not whole")
+		}
+		s.Wait(100 * time.Millisecond)
+	}
+	s.Wait(time.Second)
+}
+
+func (s *script) offerKeyed(key string, deadline time.Duration) {
+	s.Helper()
+	m, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "far", Body: []byte{1}, IdempotencyKey: key, Deadline: deadline})
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.numbers = append(s.numbers, m.number)
+	s.Wait(time.Millisecond)
+}
+
+func TestAHalfOpenSenderLetsNoVerdictBeForgottenUnlessTheNameIsCrowded(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 1, time.Hour)
+	s.drown()
+	s.offer(1, 1, time.Hour)
+	if s.sent("2.0 after 0"); !s.requests[0].Oldest.None() {
+		t.Errorf("%+v", s.requests[0].Oldest)
+	}
+	s.head.Crowded = true
+	s.say(letter.Taken, 2)
+	if s.offer(1, 1, time.Hour); s.requests[0].Oldest != s.numbers[3] {
+		t.Errorf("%+v", s.requests[0].Oldest)
+	}
+}
+
+func TestAHalfOpenSenderNamesAKeyOnlyToANodeInItsFirstEra(t *testing.T) {
+	s := newScript(t)
+	s.drown()
+	s.offerKeyed("a", time.Hour)
+	s.sent("1.0 after 0")
+	s.say(letter.Taken, 1)
+	s.head = letter.Answer{Era: 5}
+	s.Wait(time.Minute)
+	s.offerKeyed("b", time.Second)
+	s.offerKeyed("c", time.Hour)
+	s.Wait(time.Minute)
+	s.sent("")
+	s.waitsFor(mail.ForHistory)
+	s.becomeWhole()
+	s.sent("cancel 2, cancel 2 in era 5, 3.0 after 0 in era 5") // no record has the era
+}
+
+func TestOldLettersGoFirstIfNoNewOneHasLeft(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	s.offer(1, 1, time.Hour)
+	s.drown()
+	s.offer(1, 1, time.Hour)
+	s.becomeWhole()
+	s.absent = false
+	s.Wait(10 * time.Second)
+	s.sent("1.0 after 0, 2.0 after 1")
+	s.restart()
+	s.sent("1.0 after 0, 2.0 after 1")
+}
+
+func TestOldLettersThatANewOneMayHavePassedNeverLeave(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 1, time.Hour)
+	s.absent = true
+	s.Wait(time.Minute)
+	s.offer(1, 1, time.Hour)
+	s.drown()
+	s.absent = false
+	s.offer(1, 1, time.Hour)
+	s.sent("3.0 after 0")
+	s.becomeWhole()
+	s.sent("query 1 after 0, 3.0 after 1")
+	s.say(letter.Missing, 1)
+	s.restart()
+	s.sent("3.0 after 0")
+	s.say(letter.Taken, 3)
+	s.Wait(time.Hour)
+	s.say(letter.Refused, 1, 2)
+	s.outcomes("3 delivered, 1 unconfirmed, 2 unconfirmed, 1 expired, 2 expired")
+}
+
+func TestAKeyThatWasRepeatedWhileHalfOpenHasOneLetter(t *testing.T) {
+	t.Run("the first try was delivered", func(t *testing.T) {
+		s := newScript(t)
+		s.offerKeyed("a", time.Hour)
+		s.say(letter.Taken, 1)
+		s.drown()
+		s.absent = true
+		s.offerKeyed("a", time.Hour)
+		s.becomeWhole()
+		s.absent = false
+		s.Wait(time.Minute)
+		s.sent("")
+		s.outcomes("1 delivered")
+	})
+	t.Run("only the repeat has left", func(t *testing.T) {
+		s := newScript(t)
+		s.absent = true
+		s.offerKeyed("a", time.Hour)
+		s.drown()
+		s.absent = false
+		s.offerKeyed("a", time.Hour)
+		s.becomeWhole()
+		s.sent("2.0 after 0")
+	})
+	t.Run("the first try was cancelled", func(t *testing.T) {
+		s := newScript(t)
+		s.absent = true
+		s.offerKeyed("a", time.Second)
+		s.Wait(2 * time.Second)
+		s.drown()
+		s.offerKeyed("a", time.Hour)
+		s.becomeWhole()
+		s.absent = false
+		s.Wait(time.Minute)
+		s.sent("cancel 1")
+	})
+}
