@@ -1,12 +1,14 @@
 package outbox
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/logtest"
 )
 
 // drown loses the node's disk while a friend is off, and opens half.
@@ -72,6 +74,14 @@ func TestAHalfOpenSenderNamesAKeyOnlyToANodeInItsFirstEra(t *testing.T) {
 	s.waitsFor(mail.ForHistory)
 	s.becomeWhole()
 	s.sent("cancel 2, cancel 2 in era 5, 3.0 after 0 in era 5") // no record has the era
+}
+
+func TestAHalfOpenNodeTakesNoMailFromItself(t *testing.T) {
+	s := newScript(t)
+	s.drown()
+	if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: logtest.Owner, Deadline: time.Hour}); !errors.Is(err, mail.ErrCatchingUp) {
+		t.Error(err)
+	}
 }
 
 func TestOldLettersGoFirstIfNoNewOneHasLeft(t *testing.T) {
