@@ -74,7 +74,7 @@ func (g *Guard) endReprieves(now time.Duration) {
 func (g *Guard) heldUpByDisk(now time.Duration) bool { return g.CatchingUp() && g.disk.Stuck(now) }
 
 func (g *Guard) awaits(f *friend) bool {
-	if g.HalfOpen() && g.roster.absent()&f.bit != 0 { // it must store the whole term
+	if g.HalfOpen() && g.catchUp.absent()&f.bit != 0 { // it must store the whole term
 		return true
 	}
 	return g.CatchingUp() && (g.catchUp == nil && !f.excused() || g.catchUp != nil && g.catchUp.awaits(f))

@@ -107,7 +107,7 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 		g.closeAtBoot(now, "the store was damaged")
 	case g.state.Cause != "":
 		if g.halfAt = now + halfOpenAfter; g.ownsHalf() {
-			g.halfAt = now + openAfterAnswer
+			g.halfAt = now
 		}
 		g.phase, g.roster.everyone, g.sign.AtBoot = behind, true, g.state.Began(local.KnownAtBoot)
 		if g.disk.Unmended(found) { // a later state may be lost

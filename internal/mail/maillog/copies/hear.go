@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/maillog/local"
+	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -102,11 +103,8 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		if g.barUnlessCarried(f, m, c.heldBy(f, m, held), err == nil); g.HalfOpen() {
 			g.hearHalf(f, m)
 		}
-		g.noteParting(f, m)
 		g.noteSighting(now, f, m)
-		c.Blind = c.Blind || g.secrets.departed(m.Friends)
-		g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)
-		if !c.hear(f, m, held, err == nil) {
+		if !g.hearForCatchUp(f, m, held, err == nil) {
 			g.chooseAgain(now)
 		} else if c.stage == asking && (!f.caller || g.state.Began(local.Restored)) { // else its list may name friends that are long gone
 			g.friends.askListed(now, c, m.Friends, m.Highest)
@@ -117,6 +115,15 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 		return
 	}
 	g.copier.hear(f, m)
+}
+
+// hearForCatchUp reports whether any choice still stands.
+func (g *Guard) hearForCatchUp(f *friend, m *keeper.Message, held past.Term, genuine bool) bool {
+	c := g.catchUp
+	g.noteParting(f, m)
+	c.Blind = c.Blind || g.secrets.departed(m.Friends)
+	g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)
+	return c.hear(f, m, held, genuine)
 }
 
 func (g *Guard) hearBatch(now time.Duration, f *friend, m *keeper.Message) {
