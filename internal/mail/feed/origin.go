@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -58,6 +59,24 @@ func (c *Cursor) rewind(log *maillog.Log) {
 			c[n].list[i].At = log.Past.Rewind(p.At, from.boots[:from.count])
 		}
 	}
+}
+
+// Resumable returns the position from which a reader may go on in the log from before a loss. It must have kept that
+// itself, and have moved in the position's own term, so that it has had all that this began with.
+func (t *Trail) Resumable() (at mark.Mark, may bool) {
+	last := t.lastWhole()
+	return last.At, t.brought && last.At.Term == last.In && !last.At.None() && last.Also.None()
+}
+
+// Resume says that the reader has now had every item from that position up to a mark.
+func (t *Trail) Resume(to mark.Mark) { t.add(Position{In: to.Term, At: to}) }
+
+// Terms returns those in which the reader has moved.
+func (t *Trail) Terms() (terms []mark.Term) {
+	for _, p := range t.Positions() {
+		terms = append(terms, p.In)
+	}
+	return terms
 }
 
 // basis is 0 if there is none.

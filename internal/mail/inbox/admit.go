@@ -8,12 +8,10 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/post"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // A half-open node lacks its earlier entries, and new mail must not pass one that is unread. So it hears only senders whose
@@ -29,10 +27,9 @@ const (
 type admissions struct {
 	log      *maillog.Log
 	office   Office
+	marks    *readMarks
 	admitted map[identity.Name]admission
 	heldUp   map[identity.Name]heldUp
-
-	acked feed.Cursor // the acknowledgements from before the loss that are in hand
 }
 
 // An admission is for one boot of a sender. It has heard of this era before its claim, so no letter that it sends later can be among the lost entries.
@@ -46,13 +43,6 @@ type heldUp struct {
 	reason         letter.Reason
 }
 
-// HearOld takes a record from before the loss, while the log is half open.
-func (in *Inbox) HearOld(record maillog.Record) {
-	if record.Data[0] == kindAck {
-		in.admissions.acked.Join(feed.ReadCursor(wire.NewReader(record.Data[1:]), in.log))
-	}
-}
-
 // admit reports whether a request may be heeded, and otherwise tells its sender to wait. It takes a source that may be nil.
 func (a *admissions) admit(now time.Duration, d *post.Datagram, s *source, q *letter.Request) bool {
 	asker, era := letter.AskerOf(d.Boot), a.log.Era()
@@ -62,7 +52,7 @@ func (a *admissions) admit(now time.Duration, d *post.Datagram, s *source, q *le
 		if a.admitted[d.From].asker == asker && (q.OnlyDrafts() || q.Era == era && q.HasPiece()) { // a piece leaves no room for a claim
 			return true
 		}
-	case !a.covered(s, c.Position):
+	case (s == nil || s.last == nil) && !a.marks.admit(d.From, c.Position): // its first entry since the loss decides for all
 		reason = letter.Unread
 	case c.Trial:
 		reason = letter.OnTrial
@@ -88,14 +78,6 @@ func (a *admissions) grant(from identity.Name, asker letter.Asker, c *letter.Cla
 	}
 	a.admitted[from] = granted
 	delete(a.heldUp, from)
-}
-
-// covered reports whether no reader will be shown the entry at a claimed position after mail that is taken now.
-func (a *admissions) covered(s *source, position mark.Mark) bool {
-	if position.None() || s != nil && s.last != nil { // its first entry since the loss has decided
-		return true
-	}
-	return a.acked[others].Covers(a.log, position)
 }
 
 func (a *admissions) holdUp(now time.Duration, from identity.Name, reason letter.Reason) {

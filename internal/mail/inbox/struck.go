@@ -38,7 +38,7 @@ func (in *Inbox) strikeOut(now time.Duration, freed []*verdict, homes []maillog.
 		}
 	}
 	if len(old) > 0 && in.openStrike != nil {
-		old = append(slices.Collect(readMarks(wire.NewReader(in.openStrike[1:]))), old...)
+		old = append(slices.Collect(readMarkList(wire.NewReader(in.openStrike[1:]))), old...)
 	}
 	for marks := range slices.Chunk(old, marksInRecord) {
 		in.noteStrike(in.log.AppendEnd(now, encodeMarks(kindStrike, marks), homes...))
@@ -46,7 +46,7 @@ func (in *Inbox) strikeOut(now time.Duration, freed []*verdict, homes []maillog.
 }
 
 func (in *Inbox) replayStrike(r maillog.Record) {
-	for m := range readMarks(wire.NewReader(r.Data[1:])) {
+	for m := range readMarkList(wire.NewReader(r.Data[1:])) {
 		in.gone[in.log.Key(m)] = true
 	}
 	in.noteStrike(r)

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
@@ -90,7 +91,7 @@ func (b *Box) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	if err != nil { // it may have written the id down
 		b.wake()
 	}
-	return outcome, err
+	return outcome, b.unlessOlder(now, err)
 }
 
 // Cancel moves a message's deadline to now. It calls done exactly once, perhaps before it returns.
@@ -98,7 +99,7 @@ func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error
 	if b.wake(); b.desk == nil {
 		done(mail.Outcome{}, b.log.Closed(now))
 	} else {
-		b.desk.Cancel(now, id, done)
+		b.desk.Cancel(now, id, func(outcome mail.Outcome, err error) { done(outcome, b.unlessOlder(now, err)) })
 	}
 }
 
@@ -201,4 +202,12 @@ func (b *Box) Status(now time.Duration) mail.Status {
 		s.Unread += b.archive.Unread()
 	}
 	return s
+}
+
+// unlessOlder takes the error of a call about an id. If a half-open node has no record of that, it may be from before the loss.
+func (b *Box) unlessOlder(now time.Duration, err error) error {
+	if errors.Is(err, mail.ErrNoSuchIDYet) && b.log.HalfOpen() {
+		return b.log.Unfinished(now)
+	}
+	return err
 }

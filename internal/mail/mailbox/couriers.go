@@ -19,7 +19,7 @@ func (b *Box) WishCouriers(now time.Duration, id string, done func(error)) {
 	if b.wake(); b.couriers == nil {
 		done(b.log.Closed(now))
 	} else {
-		b.couriers.Wish(now, id, done)
+		b.couriers.Wish(now, id, func(err error) { done(b.unlessOlder(now, err)) })
 	}
 }
 
