@@ -193,3 +193,13 @@ func (j *judge) outrun(row int, by time.Duration) bool {
 		})
 	})
 }
+
+// startedAgain reports whether an outcome is that of a repeat which a half-open sender took for a new message, as it lacked
+// the first try. A cursor must have been warned.
+func (j *judge) startedAgain(row int, o history.Outcome) bool {
+	m, from := &j.messages[row], j.s.Traffic[row].From
+	told := o.Warned || o.Polled || j.h.Clients.Of(from) == scenario.NoCursor
+	return told && o.State != history.Forgotten && slices.ContainsFunc(j.lives[from].losses, func(own loss) bool {
+		return m.offered <= own.To && own.To < m.partial && own.To < o.At && o.At <= own.caughtUp
+	})
+}

@@ -48,7 +48,7 @@ func (o *Outbox) finish(now time.Duration, m *message, verdict letter.Verdict) {
 		o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, m.to.name
 	}
 	// A replayed letter that is unknown may have been abandoned, and the track that said so may not have been stored.
-	if verdict == letter.Taken || m.left && (plain(verdict) == abandoned || verdict == letter.Unknown && m.isReplayed()) {
+	if verdict == letter.Taken || m.left && (plain(verdict) == abandoned || verdict == letter.Unknown && o.history.replayed(m)) {
 		m.to.track.mayHaveArrived(m.number)
 	}
 	o.dropBody(m)

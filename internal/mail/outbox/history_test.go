@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/logtest"
 )
@@ -81,6 +82,31 @@ func TestAHalfOpenNodeTakesNoMailFromItself(t *testing.T) {
 	s.drown()
 	if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: logtest.Owner, Deadline: time.Hour}); !errors.Is(err, mail.ErrCatchingUp) {
 		t.Error(err)
+	}
+}
+
+func TestACursorIsWarnedOnlyOfWhatMayRepeatAHiddenOutcome(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(s *script)
+		want error
+	}{
+		"a new key":     {func(s *script) { s.say(letter.Taken, 2) }, nil},
+		"a known key":   {func(s *script) { s.answer(letter.Report{Verdict: letter.Taken}, 2) }, feed.ErrLostPlace},
+		"has no answer": {func(s *script) { s.Wait(time.Minute) }, feed.ErrLostPlace},
+	} {
+		s := newScript(t)
+		s.offerKeyed("a", time.Hour)
+		s.say(letter.Taken, 1)
+		var cursor feed.Cursor
+		if list, err := s.o.Outcomes(&cursor, &feed.Names{}, 10); len(list) != 1 {
+			t.Fatal(err)
+		}
+		s.drown()
+		s.offerKeyed("a", time.Minute)
+		c.then(s)
+		if list, err := s.o.Outcomes(&cursor, &feed.Names{}, 10); err != c.want || err == nil && len(list) != 1 {
+			t.Errorf("%s: %+v, %v", name, list, err)
+		}
 	}
 }
 
