@@ -66,14 +66,21 @@ func TestThePageGetsAllThatAProgramAcknowledgesAtOnce(t *testing.T) {
 	}
 }
 
+// An earlier release kept her conversations in a folder, which an old copy of data/ can bring back.
 func TestAStartErasesWhatARemovedPersonLeft(t *testing.T) {
 	t.Parallel()
-	shelter, saved := line(t, 2)[0], t.TempDir()
+	shelter := line(t, 2)[0]
 	shelter.do("person", "add", "ana")
-	check(t, shelter.api.For("ana").KeepConversations(t.Context(), true))
-	people := filepath.Join(shelter.dir, folder.DataDir, "people")
-	check(t, os.CopyFS(saved, os.DirFS(people)))
+	me, err := shelter.api.For("ana").Me(t.Context())
+	check(t, err)
+	hers := filepath.Join(shelter.dir, folder.DataDir, "people", me.Person.ID)
 	shelter.do("person", "remove", "ana")
-	shelter.reopen(func() { check(t, os.CopyFS(people, os.DirFS(saved))) })
-	eventually(t, "her folder to go", func() bool { left, err := os.ReadDir(people); return err == nil && len(left) == 0 })
+	shelter.reopen(func() {
+		check(t, os.MkdirAll(hers, 0o700))
+		check(t, os.WriteFile(filepath.Join(hers, folder.ConversationsFile), []byte(`{"kind":"sent","with":"clinic","id":"x"}`+"\n"), 0o600))
+	})
+	eventually(t, "her folder to go", func() bool { _, err := os.Stat(hers); return os.IsNotExist(err) })
+	if people := shelter.do("person", "list"); strings.Contains(people, "lost-") {
+		t.Error(people)
+	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,17 +49,32 @@ func TestAPersonsReadMailMakesRoomWhileHerPageIsClosed(t *testing.T) {
 	})
 }
 
+// hasOnDisk reports whether some file of the member's folder has a text.
+func (m *member) hasOnDisk(text string) (has bool) {
+	filepath.WalkDir(m.dir, func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		has = has || strings.Contains(string(data), text)
+		return nil
+	})
+	return has
+}
+
 func TestAnOldDiskKeepsNoRemovedPersonsConversations(t *testing.T) {
 	t.Parallel()
-	shelter := line(t, 2)[0]
-	check(t, shelter.withToken(shelter.do("person", "add", "ana")).KeepConversations(t.Context(), true))
+	const secret = "what only ana's page has"
+	members := line(t, 2)
+	shelter := members[0]
+	ana := shelter.withToken(shelter.do("person", "add", "ana"))
+	check(t, ana.KeepConversations(t.Context(), true))
+	_, err := ana.Say(t.Context(), members[1].name, []byte(secret), client.SendOptions{})
+	check(t, err)
+	eventually(t, "it to arrive", func() bool { return shelter.status().Mail.Pending == 0 })
 	data, old := filepath.Join(shelter.dir, folder.DataDir), filepath.Join(t.TempDir(), "old")
-	books := func(dir string) int { found, _ := filepath.Glob(filepath.Join(dir, "people", "*")); return len(found) }
-	if shelter.reopen(func() { check(t, os.CopyFS(old, os.DirFS(data))) }); books(old) != 1 {
-		t.Fatal("the old disk has no book")
+	if shelter.reopen(func() { check(t, os.CopyFS(old, os.DirFS(data))) }); !shelter.hasOnDisk(secret) {
+		t.Fatal("the old disk lacks her text")
 	}
 	shelter.do("person", "remove", "ana")
 	eventually(t, "the copies", func() bool { return shelter.status().Mail.Covered })
 	shelter.reopen(func() { check(t, errors.Join(os.RemoveAll(data), os.Rename(old, data))) })
-	eventually(t, "her book to go", func() bool { return books(data) == 0 })
+	eventually(t, "her text to go", func() bool { return !shelter.hasOnDisk(secret) })
 }

@@ -56,7 +56,11 @@ func opensWhole(t *testing.T, folders fixture.Town) {
 	page, err := town[fixture.Clinic].api.Conversations(t.Context(), "", 0)
 	check(t, err)
 	for _, old := range story.Nodes[fixture.Clinic].Conversation {
-		if !slices.ContainsFunc(page.Entries, func(e client.Entry) bool {
+		if old.Kind == client.EntryRead { // a reader that begins afresh gets that with the messages
+			if slices.ContainsFunc(page.Entries, func(e client.Entry) bool { return e.Unread && slices.Contains(old.IDs, e.ID) }) {
+				t.Errorf("one of %v is unread", old.IDs)
+			}
+		} else if !slices.ContainsFunc(page.Entries, func(e client.Entry) bool {
 			return e.Kind == old.Kind && e.ID == old.ID && e.Unread == old.Unread && string(e.Body) == string(old.Body)
 		}) || old.ID == story.Read && old.Unread {
 			t.Errorf("the conversations lack the %s entry %s as it was", old.Kind, old.ID)

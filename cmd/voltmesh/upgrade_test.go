@@ -103,7 +103,12 @@ func TestTheFoldersOfTheFirstReleaseAreTakenOver(t *testing.T) {
 			page, err := m.api.Conversations(t.Context(), "", 0)
 			check(t, err)
 			entries := slices.DeleteFunc(page.Entries, func(e client.Entry) bool { return e.Reason == client.Unconfirmed })
-			return len(entries) == len(old)+news && reflect.DeepEqual(entries[:len(old)], old)
+			isNew := func(e client.Entry) bool {
+				return !slices.ContainsFunc(old, func(was client.Entry) bool { return reflect.DeepEqual(e, was) })
+			}
+			isOutcome := func(e client.Entry) bool { return e.Kind == client.EntryOutcome } // each now follows its message at once
+			all, kept := len(entries), slices.DeleteFunc(entries, isNew)
+			return all == len(old)+news && len(kept) == len(old) && reflect.DeepEqual(slices.DeleteFunc(kept, isOutcome), slices.DeleteFunc(slices.Clone(old), isOutcome))
 		})
 	}
 }

@@ -24,7 +24,7 @@ func (askedAgain) Answers(mail.Alert) (tally.Answers, error) {
 }
 
 func TestARepeatedRollCallCountsInTheMemoryOfCalls(t *testing.T) {
-	held := &claim{from: &memory{free: semaphore.NewWeighted(maxMemory)}}
+	held := &claim{from: &memory{size: maxMemory, free: semaphore.NewWeighted(maxMemory)}}
 	r := httptest.NewRequestWithContext(context.WithValue(t.Context(), claimKey{}, held), http.MethodGet, "/", nil)
 	if _, err := (&server{backend: askedAgain{}}).wholeAlert(r); err != nil || held.size != 1<<20 {
 		t.Error(held.size, err)

@@ -45,6 +45,7 @@ type Server struct {
 	tls         *tls.Config // nil for none
 	alsoPlain   bool        // HTTP without that is served too
 	wifiHandler http.Handler
+	memory      *memory
 }
 
 type connKey struct{}

@@ -8,37 +8,36 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/conversation"
-	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 // conversationBytes is the memory that the largest page of conversations takes.
 const conversationBytes = 3 << 19
 
-// withBook makes a call that needs the conversations, which a node has only once it has opened its store.
-func (s *server) withBook(do func(*http.Request, *conversation.Book) (any, error)) call {
-	return func(r *http.Request) (any, error) {
-		book, err := deskOf(r).Conversations()
-		if err != nil {
-			return nil, err
-		}
-		return do(r, book)
-	}
+// A Book is one desk's conversations. [conversation.Book] says what each call does.
+type Book interface {
+	Read(after string) (client.ConversationPage, error)
+	Begin() error
+	Say(mail.Offer) (mail.Accepted, error)
+	Unsay(offer mail.Offer, after string) (mail.Outcome, error)
+	MarkRead(with string, ids []string) error
+	FreeRead() error
+	FreeLater() error
+	Erase() error
+	EraseRead(seen string) error
+	Remove(with, seen string) (kept int, _ error)
 }
 
-// changeBook is [conversation.Call] for a call that has no result.
-func changeBook(book *conversation.Book, change func() error) (any, error) {
-	return conversation.Call(book, func() (any, error) { return done, change() })
-}
+func bookOf(r *http.Request) Book { return deskOf(r).Conversations() }
 
-func (s *server) conversations(r *http.Request, book *conversation.Book) (any, error) {
+func (s *server) conversations(r *http.Request) (any, error) {
 	var page client.ConversationPage
 	after := r.Form.Get("after")
-	err := poll(r, book.Growth, func() (_ bool, err error) {
+	err := poll(r, deskOf(r).InboxGrowth, func() (_ bool, err error) {
 		if err := claimOf(r).take(r.Context(), conversationBytes); err != nil {
 			return false, err
 		}
-		page, err = conversation.Call(book, func() (client.ConversationPage, error) { return book.Read(after) })
+		page, err = bookOf(r).Read(after)
 		size := 0
 		for _, e := range slices.Concat(page.Entries, page.UrgentWaiting) {
 			size += entryBytes + 3*len(e.Body) + entryBytes/2*len(e.IDs) // the body, and its base64 in a buffer that doubles
@@ -49,23 +48,20 @@ func (s *server) conversations(r *http.Request, book *conversation.Book) (any, e
 	return page, err
 }
 
-func (s *server) say(r *http.Request, book *conversation.Book) (any, error) {
-	return s.submit(r, func(offer mail.Offer) (mail.Accepted, error) {
-		return conversation.Call(book, func() (mail.Accepted, error) { return book.Say(offer) })
-	})
+func (s *server) say(r *http.Request) (any, error) {
+	return s.submit(r, bookOf(r).Say)
 }
 
-func (s *server) unsay(r *http.Request, book *conversation.Book) (any, error) {
+func (s *server) unsay(r *http.Request) (any, error) {
 	offer, err := readOffer(r)
 	if err != nil {
 		return nil, err
 	}
-	after := r.Form.Get("after")
-	outcome, err := conversation.Call(book, func() (mail.Outcome, error) { return book.Unsay(offer, after) })
+	outcome, err := bookOf(r).Unsay(offer, r.Form.Get("after"))
 	return s.present(outcome), err
 }
 
-func (s *server) markRead(r *http.Request, book *conversation.Book) (any, error) {
+func (s *server) markRead(r *http.Request) (any, error) {
 	person, from, err := addressParameter(r)
 	if err != nil {
 		return nil, err
@@ -80,54 +76,50 @@ func (s *server) markRead(r *http.Request, book *conversation.Book) (any, error)
 	if err := json.Unmarshal(body, &read); err != nil || read.IDs == nil {
 		return nil, badRequest(`the body must be {"ids": ["ID", ...]}`)
 	}
-	return changeBook(book, func() error { return book.MarkRead(mail.Address(person, from), read.IDs) })
+	return done, bookOf(r).MarkRead(mail.Address(person, from), read.IDs)
 }
 
-func (s *server) beginConversations(_ *http.Request, book *conversation.Book) (any, error) {
-	return changeBook(book, book.Begin)
+func (s *server) beginConversations(r *http.Request) (any, error) {
+	return done, bookOf(r).Begin()
 }
 
-func (s *server) eraseConversations(r *http.Request, book *conversation.Book) (any, error) {
+func (s *server) eraseConversations(r *http.Request) (any, error) {
 	keepUnread, err := boolParameter(r, "keep_unread")
 	if err != nil {
 		return nil, err
 	}
 	switch seen := r.Form.Get("seen"); {
-	case seen != "" && !keepUnread:
-		return nil, badRequest("seen goes only with keep_unread=true")
-	case seen != "":
-		return changeBook(book, func() error { return book.EraseSeen(seen) })
 	case keepUnread:
-		return changeBook(book, book.EraseRead)
+		return done, bookOf(r).EraseRead(seen)
+	case seen != "":
+		return nil, badRequest("seen goes only with keep_unread=true")
 	}
-	return changeBook(book, book.Erase)
+	return done, bookOf(r).Erase()
 }
 
-func (s *server) ackRead(r *http.Request, book *conversation.Book) (any, error) {
+func (s *server) ackRead(r *http.Request) (any, error) {
 	later, err := boolParameter(r, "later")
 	if err != nil {
 		return nil, err
 	}
 	if !later {
-		return done, book.FreeRead(r.Context(), func(cursor string) error { return deskOf(r).Ack(readers.Default, cursor) }, deskOf(r).Release)
+		return done, bookOf(r).FreeRead()
 	}
-	if _, err = changeBook(book, book.FreeLater); errors.Is(err, conversation.ErrNotPersonal) {
+	if err = bookOf(r).FreeLater(); errors.Is(err, conversation.ErrNotPersonal) {
 		err = badRequest("%v", err)
 	}
 	return done, err
 }
 
-func (s *server) removeConversation(r *http.Request, book *conversation.Book) (any, error) {
+func (s *server) removeConversation(r *http.Request) (any, error) {
 	person, with, err := addressParameter(r)
 	if err != nil {
 		return nil, err
 	}
 	seen := r.Form.Get("seen")
+	unsettled, err := bookOf(r).Remove(mail.Address(person, with), seen)
 	if seen == "" {
-		return changeBook(book, func() error { return book.Remove(mail.Address(person, with)) })
+		return done, err
 	}
-	return conversation.Call(book, func() (any, error) {
-		unsettled, err := book.RemoveSeen(mail.Address(person, with), seen)
-		return map[string]any{"ok": true, "unsettled": unsettled}, err
-	})
+	return map[string]any{"ok": true, "unsettled": unsettled}, err
 }

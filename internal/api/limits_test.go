@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
@@ -92,7 +91,6 @@ func (w watched) InboxOf(_ identity.Name, _ string, limit int) (messages []mail.
 
 func startWatched(t *testing.T, page int) (watched, *client.Client, string) {
 	w := watched{newFake(), make(chan struct{}, 2*MaxConnections), page}
-	w.book = conversation.Open(t.TempDir(), w)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	Check(t, err)
 	server := NewServer(t.Context(), w, token, log.Default())

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxMemory is what all calls together may hold in bodies and pages. It has room for three of the largest pages.
+	// maxMemory is the most that all calls together may hold in bodies and pages. It has room for three of the largest pages.
 	maxMemory = 16 << 20
 	// smallBody is not counted, so a short message never waits. A connection's own buffers are twice as large.
 	smallBody = 4 << 10
@@ -21,8 +21,21 @@ const (
 
 // A memory is shared by all calls, first come, first served.
 type memory struct {
+	size    int
 	free    *semaphore.Weighted
 	waiting atomic.Int32
+	bodies  *memory // a smaller one for those of requests, or nil
+}
+
+func (m *memory) limit(size int) { m.size, m.free = size, semaphore.NewWeighted(int64(size)) }
+
+// ShareMemory gives the bodies of requests their part of a node's memory for mail. It must come before the first call. A body
+// that is under way is also in the log's next write and in its copies, so the part is small.
+func (s *Server) ShareMemory(forMail int64) {
+	if share := forMail / 8; share < maxMemory {
+		s.memory.bodies = new(memory)
+		s.memory.bodies.limit(int(share))
+	}
 }
 
 // A claim is the memory that one call holds.
@@ -45,9 +58,9 @@ func (c *claim) try(size int) bool {
 	return ok
 }
 
-// take adds to the claim, which must be empty, or two calls could wait for each other.
+// take adds to the claim, which must be empty, or two calls could wait for each other. One that needs more than there is runs alone.
 func (c *claim) take(ctx context.Context, size int) error {
-	if c.try(size) {
+	if size = min(size, c.from.size-c.size); c.try(size) {
 		return nil
 	}
 	c.from.waiting.Add(1)
@@ -57,6 +70,14 @@ func (c *claim) take(ctx context.Context, size int) error {
 	}
 	c.size += size
 	return nil
+}
+
+// takeForBody is take for that of the request.
+func (c *claim) takeForBody(ctx context.Context, size int) error {
+	if c.size == 0 && c.from.bodies != nil {
+		c.from = c.from.bodies
+	}
+	return c.take(ctx, size)
 }
 
 // keep gives back all but that much.

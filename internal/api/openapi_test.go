@@ -89,10 +89,9 @@ func (f failing) Inbox(string, int) ([]mail.Message, string, error) {
 func (f failing) Trace(context.Context, identity.Name) (node.Route, error) {
 	return node.Route{}, f.err
 }
-func (f failing) Status() (Status, error)                       { return f.status, f.err }
-func (f failing) ChangeNotes([]mail.NoteKey, []mail.Note) error { return f.err }
-func (f failing) Ack(identity.Name, string) error               { return f.err }
-func (f failing) Reload() error                                 { return f.err }
+func (f failing) Status() (Status, error)         { return f.status, f.err }
+func (f failing) Ack(identity.Name, string) error { return f.err }
+func (f failing) Reload() error                   { return f.err }
 
 func (f *fake) SendBulletin(bulletin.Offer) (string, error) { return "bulletin-1", f.err }
 func (f *fake) WithdrawBulletin(string) error               { return f.err }
@@ -119,6 +118,7 @@ var (
 	ofAnyCall   = []error{ErrStopping, context.Canceled, errSurprise}
 	ofMail      = append([]error{&mail.Closed{}, &mail.Closed{Cloned: true}}, ofAnyCall...)
 	ofAnOffer   = append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrBadOffer, mail.ErrKeyReused}, ofMail...)
+	ofAChange   = append([]error{mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...)
 	ofACancel   = append([]error{mail.ErrNoSuchID, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...)
 
 	// causesOf lists what a node can answer besides ofAnyCall.
@@ -132,12 +132,16 @@ var (
 		"addPerson":          append([]error{mail.ErrNotAdded, mail.ErrDiskFull}, ofMail...),
 		"removePerson":       append([]error{mail.ErrNoSuchPerson, mail.ErrDiskFull}, ofMail...),
 		"cancelAlert":        append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
-		"say":                ofAnOffer,
+		"say":                append([]error{conversation.ErrNotKept, mail.ErrInDoubt}, ofAnOffer...),
+		"conversations":      ofMail,
+		"beginConversations": ofAChange,
+		"markRead":           ofAChange,
+		"removeConversation": ofAChange,
 		"sent":               append([]error{mail.ErrNoSuchID}, ofMail...),
 		"cancel":             ofACancel,
 		"askCouriers":        ofACancel,
 		"unsay":              ofACancel,
-		"eraseConversations": append([]error{mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
+		"eraseConversations": ofAChange,
 		"sendBulletin":       {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.ErrKeyReused, bulletin.ErrTooMany, bulletin.TooSoon(1)},
 		"withdrawBulletin":   {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.TooSoon(1)},
 		"bulletins":          {bulletin.ErrBadCursor},
@@ -230,38 +234,27 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 	}
 	for path, item := range contract.Paths.Map() {
 		for method, operation := range item.Operations() {
-			try := func(change func(f *fake, r *http.Request, dir string)) int {
-				f, dir, w, request := newFake(), t.TempDir(), httptest.NewRecorder(), example(t, method, path, operation, card)
+			try := func(change func(f *fake, r *http.Request)) int {
+				f, w, request := newFake(), httptest.NewRecorder(), example(t, method, path, operation, card)
 				fill(reflect.ValueOf(&f.status).Elem())
-				const unread = `{"kind":"received","with":"clinic-17","id":"clinic-17.0577ec350937debd55aed64c44bcf9e1"}` + "\n" +
-					`{"kind":"sent","with":"clinic-17","id":"x"}` + "\n"
-				Check(t, os.WriteFile(dir+"/conversations.jsonl", []byte(unread), 0o600))
-				f.book = conversation.Open(dir, failing{f})
-				change(f, request, dir)
+				change(f, request)
 				NewServer(t.Context(), failing{f}, token, nil).Handler.ServeHTTP(w, request)
 				response := w.Result()
 				contract.Hold(request, response)
 				noteCode(response)
 				return w.Code
 			}
-			if status := try(func(_ *fake, r *http.Request, _ string) {
+			if status := try(func(_ *fake, r *http.Request) {
 				Check(t, openapi3filter.ValidateRequest(t.Context(), contract.input(r)))
 			}); status/100 != 2 {
 				t.Errorf("the example of %s got %d", operation.OperationID, status)
 			}
-			try(func(_ *fake, r *http.Request, _ string) { r.Header.Del("Authorization") })
-			try(func(_ *fake, r *http.Request, _ string) { r.SetBasicAuth("", powerless) })
-			try(func(_ *fake, r *http.Request, _ string) { r.URL.RawQuery += "&misspelt=1" })
-			try(func(_ *fake, r *http.Request, _ string) { r.ContentLength = 1 << 22 })
-			try(func(f *fake, _ *http.Request, _ string) { Check(t, f.book.Erase()) })
-			try(func(f *fake, r *http.Request, _ string) { r.Header.Del("Idempotency-Key"); Check(t, f.book.Erase()) }) // so it is no repeat
-			try(func(_ *fake, _ *http.Request, dir string) { Check(t, os.RemoveAll(dir)) })
-			try(func(f *fake, _ *http.Request, dir string) { Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir))) })
-			try(func(f *fake, _ *http.Request, dir string) { // the folder cannot be made again
-				Check(t, errors.Join(f.book.Erase(), os.RemoveAll(dir), os.Symlink(dir+"-absent/disk", dir)))
-			})
+			try(func(_ *fake, r *http.Request) { r.Header.Del("Authorization") })
+			try(func(_ *fake, r *http.Request) { r.SetBasicAuth("", powerless) })
+			try(func(_ *fake, r *http.Request) { r.URL.RawQuery += "&misspelt=1" })
+			try(func(_ *fake, r *http.Request) { r.ContentLength = 1 << 22 })
 			for _, cause := range slices.Concat(ofAnyCall, causesOf[operation.OperationID]) {
-				try(func(f *fake, _ *http.Request, _ string) { f.err = cause })
+				try(func(f *fake, _ *http.Request) { f.err = cause })
 			}
 
 			near, far := net.Pipe()

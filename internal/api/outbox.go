@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -23,12 +22,12 @@ func (s *server) outbox(r *http.Request) (any, error) {
 }
 
 // cancel waits while the outcome can still change, since only then does it say whether the cancel came in time.
-func (s *server) cancel(r *http.Request, book *conversation.Book) (any, error) {
+func (s *server) cancel(r *http.Request) (any, error) {
 	if _, err := durationParameter(r, "wait", 0, 0, maxWait); err != nil {
 		return nil, err
 	}
 	id := r.PathValue("id")
-	outcome, err := conversation.Call(book, func() (mail.Outcome, error) { return book.Cancel(id) })
+	outcome, err := deskOf(r).Cancel(id)
 	if err != nil {
 		outcome, err = mail.WithoutRecord(id, outcome, err)
 		return s.present(outcome), err

@@ -32,5 +32,3 @@ func TestAWarningNamesOnlyTheReaderThatIsStuck(t *testing.T) {
 		t.Error(warnings)
 	}
 }
-
-func (*fake) EraseTorn(func(with, term uint64) bool) error { return nil }

@@ -92,7 +92,7 @@ func readBody(r *http.Request, limit int, tooLarge error) (body []byte, err erro
 		size = limit
 	}
 	if size > smallBody {
-		if err := held.take(r.Context(), size); err != nil {
+		if err := held.takeForBody(r.Context(), size); err != nil {
 			return nil, err
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/text/unicode/norm"
 
 	"harborline.example/voltmesh/client"
@@ -31,7 +30,7 @@ type setup struct {
 // NewSetupServer returns the server of such a node. It does nothing for a caller who lacks the code.
 func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, errorLog *log.Logger) *Server {
 	s, u := new(server), setup{settings, dir, new(atomic.Bool)}
-	s.memory.free = semaphore.NewWeighted(maxMemory)
+	s.memory.limit(maxMemory)
 	calls := router([]route{
 		{http.MethodGet, "/v1/setup", access.Admin, s.serve(http.StatusOK, u.request), []string{"page"}},
 		{http.MethodPut, "/v1/setup/name/{name...}", access.Admin, s.serve(http.StatusOK, u.name), nil},

@@ -25,6 +25,19 @@ func (d *daemon) deskOf(name string) (hers desk, err error) {
 	return desk{d, hers.Person}, err
 }
 
+// deskOfTray needs the daemon's mutex. The desk has no name if no person has that tray.
+func (d *daemon) deskOfTray(now time.Duration, tray mail.Tray) desk {
+	if hers := (desk{d, d.people.byTray[tray]}); !tray.Personal() || hers.Tray == tray && hers.present(now) == nil {
+		return hers
+	}
+	all, _ := d.node.People().All(now)
+	d.people.byTray = map[mail.Tray]mail.Person{}
+	for _, p := range all {
+		d.people.byTray[p.Tray] = p
+	}
+	return desk{d, cmp.Or(d.people.byTray[tray], mail.Person{Tray: tray})}
+}
+
 func (d *daemon) Desk(person mail.Person) (api.Desk, error) {
 	if person.Name == "" {
 		return d.own(), nil
@@ -69,10 +82,13 @@ func (d desk) foreign(now time.Duration) func(id string) bool {
 	if d.Tray.Personal() {
 		return func(id string) bool { return letter.AuthorOf(id) != d.Tray }
 	}
-	all, _ := d.node.People().All(now) // a closed node shows no letter either
+	left := map[mail.Tray]bool{}
 	return func(id string) bool {
 		author := letter.AuthorOf(id)
-		return author == mail.PorterTray || slices.ContainsFunc(all, func(p mail.Person) bool { return p.Tray == author })
+		if author.Personal() && author != mail.PorterTray && !left[author] {
+			left[author] = d.deskOfTray(now, author).Name == "" // a closed node shows no letter either
+		}
+		return author.Personal() && !left[author]
 	}
 }
 

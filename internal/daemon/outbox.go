@@ -24,7 +24,7 @@ func (d desk) Cancel(id string) (mail.Outcome, error) {
 		if err := d.claim(now, id); err != nil {
 			done(mail.Outcome{}, err)
 		} else {
-			d.node.Cancel(now, id, done)
+			d.pages.shelf.Cancel(now, d.Tray, id, done)
 		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
@@ -18,24 +17,6 @@ const (
 )
 
 // The methods below are the part of [api.Backend] that the page needs besides mail.
-
-func (d desk) Conversations() (book *conversation.Book, err error) {
-	err = d.read(func(now time.Duration) error {
-		if d.unproven {
-			if closed := d.node.Status().Mail.Closed; closed != nil {
-				return closed
-			}
-		}
-		if book = d.book; d.Tray.Personal() {
-			return d.present(now)
-		}
-		return nil
-	})
-	if err == nil && d.Tray.Personal() {
-		return d.people.shelf.Book(d.Tray, d)
-	}
-	return book, err
-}
 
 func (d *daemon) Split(ctx context.Context, to identity.Name) (split []node.Share, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, splitPatience)

@@ -31,8 +31,27 @@ func newLedger(name string, tray mail.Tray) *ledger {
 	return &ledger{Person: mail.Person{Name: name, Tray: tray}, acked: map[identity.Name]int{}, forwards: map[identity.Name]bool{}}
 }
 
+// pageAt has the messages that a cursor has passed.
+type pageAt struct {
+	tray   mailbox.Tray
+	cursor string
+}
+
+func (p pageAt) Take(now time.Duration, entries []mail.Entry) []mail.Entry {
+	if p.cursor == "" {
+		return nil
+	}
+	passed, _ := p.tray.Passed(now, []string{p.cursor})
+	return slices.DeleteFunc(entries, func(e mail.Entry) bool { return !slices.Contains(passed, e) })
+}
+
+func (pageAt) Freed(time.Duration, []mail.Entry) {}
+
 func (l *ledger) readers(n *node.Node) readers.Readers {
-	needs := readers.Needs{Copies: l.page}
+	var needs readers.Needs
+	if l.page != nil {
+		needs.Page = pageAt{n.Tray(l.Tray), l.page[0]}
+	}
 	for _, name := range slices.Sorted(maps.Keys(l.forwards)) {
 		needs.Forwards = append(needs.Forwards, readers.Forward{Name: name, Notifies: name == notifier})
 	}

@@ -11,6 +11,9 @@ import (
 // State returns the applications' tables, unless the mail is closed. They are good only for this event.
 func (n *Node) State(now time.Duration) (*state.Store, error) { return n.mail.State(now) }
 
+// HasState reports whether State would give those tables, or nil. It is no event.
+func (n *Node) HasState(tables *state.Store) bool { return n.mail.HasState(tables) }
+
 // Row is [state.Store.Get].
 func (n *Node) Row(now time.Duration, key state.Key) (_ state.Row, found bool, _ error) {
 	tables, err := n.State(now)

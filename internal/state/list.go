@@ -55,11 +55,7 @@ func (s *Store) Owners(tables ...TableID) []mail.Tray {
 }
 
 // Head names this moment of this boot. It is another after each write.
-func (s *Store) Head() mark.Mark {
-	head := s.log.Head()
-	head.Boot = s.log.Boot()
-	return head
-}
+func (s *Store) Head() mark.Mark { return s.log.Head() }
 
-// Latest is the end of the log, in the order in which the inbox lists its entries.
-func (s *Store) Latest() mark.Mark { return s.log.Key(s.log.Head()) }
+// Order returns a key by which marks sort as the inbox lists its entries, also after a fork.
+func (s *Store) Order(m mark.Mark) mark.Mark { return s.log.Key(m) }

@@ -1,418 +1,297 @@
 package conversation
 
 import (
-	"bytes"
-	"context"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
+	"reflect"
 	"slices"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"harborline.example/voltmesh/client"
-	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 )
 
-// fake is a mailbox whose cursors count messages, and whose ids are idempotency keys.
-type fake struct {
-	torn     []tornNote
-	inbox    []mail.Message
-	outcomes map[string]mail.Outcome
-	notes    []mail.Note
-	noteErr  error
-	catchUps int
-	purges   int
-	noteRoom int // in bytes, or 0 for no limit
-	err      error
-	looks    int
-	reviews  int
-	grown    chan struct{}
-}
-
-func (f *fake) Send(o mail.Offer) (mail.Accepted, error) {
-	f.outcomes[o.IdempotencyKey] = mail.Outcome{State: mail.Pending}
-	return mail.Accepted{ID: o.IdempotencyKey}, nil
-}
-
-func (f *fake) Sent(id string) (mail.Outcome, error) {
-	if outcome, ok := f.outcomes[id]; ok {
-		return outcome, f.err
+func TestAReaderFollowsArrivalsOutcomesAndReading(t *testing.T) {
+	w := started(t)
+	ids := w.get("one")
+	w.say(clinic, "two")
+	w.get("three")
+	first := w.read("")
+	w.markRead(clinic, ids[0], ids[0], "no-such-id")
+	w.markRead(farm, w.get("four")...)
+	news := w.read(first.Cursor)
+	if got := describe(news.Entries); news.Afresh || news.Unread != 2 || !slices.Equal(got, []string{"read", "four*"}) || !slices.Equal(news.Entries[0].IDs, ids) {
+		t.Errorf("%+v", news)
 	}
-	return mail.Outcome{}, mail.ErrNoSuchID
-}
-
-func (f *fake) Cancel(id string) (mail.Outcome, error) {
-	if _, ok := f.outcomes[id]; ok {
-		f.outcomes[id] = mail.Outcome{State: mail.Failed, Reason: mail.Expired}
+	if idle := w.read(news.Cursor); idle.Cursor != news.Cursor || len(idle.Entries) > 0 {
+		t.Errorf("%+v", idle)
 	}
-	return f.Sent(id)
+	w.alwaysShows("one >two delivered three* four*")
 }
 
-func (f *fake) IDOf(o mail.Offer) (string, error) { return o.IdempotencyKey, nil }
-
-func (f *fake) Inbox(after string, limit int) ([]mail.Message, string, error) {
-	f.looks++
-	from, err := strconv.ParseUint("0"+after, 10, 31)
-	if err != nil || int(from) > len(f.inbox) {
-		return nil, "", mail.ErrBadCursor
-	}
-	start := int(from)
-	end := min(start+limit, len(f.inbox))
-	return f.inbox[start:end], fmt.Sprint(end), f.err
-}
-
-func (f *fake) Review() error { f.reviews++; return nil }
-
-func (f *fake) InboxGrowth() <-chan struct{}   { return f.grown }
-func (f *fake) OutcomeGrowth() <-chan struct{} { return f.grown }
-
-func (f *fake) arrive(bodies ...string) {
-	for _, body := range bodies {
-		f.inbox = append(f.inbox, mail.Message{ID: fmt.Sprint(len(f.inbox)), From: "b", Body: []byte(body), Place: mail.Place{Run: 1, Number: uint64(len(f.inbox))}})
-	}
-}
-
-// do changes the mailbox while its follower sleeps, and lets that catch up.
-func (f *fake) do(change func()) {
-	time.Sleep(time.Minute)
-	synctest.Wait()
-	change()
-	grown := f.grown
-	f.grown = make(chan struct{})
-	close(grown)
-	time.Sleep(time.Minute)
-	synctest.Wait()
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func newBook(t *testing.T) (*Book, *fake) {
-	f := newFake()
-	return Open(t.TempDir(), f), f
-}
-
-func (b *Book) reopen() *Book { return Open(filepath.Dir(string(b.file)), b.mailbox) }
-
-func (b *Book) limitTo(most int64) { b.most, b.mostHistory = most, most }
-
-func (b *Book) readCursor() (string, error) {
-	shown, err := b.PrepareFreeing(context.Background())
-	return shown.Cursor, err
-}
-
-func readAll(t *testing.T, b *Book) (entries []client.Entry) {
-	t.Helper()
-	for page := (client.ConversationPage{More: true}); page.More; entries = append(entries, page.Entries...) {
-		var err error
-		page, err = b.Read(page.Cursor)
-		check(t, err)
-	}
-	return entries
-}
-
-func expect(t *testing.T, b *Book, want ...string) {
-	t.Helper()
-	var got []string
-	for _, e := range readAll(t, b) {
-		got = append(got, strings.Join(strings.Fields(fmt.Sprint(e.Kind, " ", string(e.Body), " ", e.State, " ", e.Reason)), " "))
-	}
-	if !slices.Equal(got, want) {
-		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-func say(b *Book, text string) error {
-	_, err := b.Say(mail.Offer{To: "b", Body: []byte(text), IdempotencyKey: text})
-	return err
-}
-
-func TestFollow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, f := newBook(t)
-		ctx, stop := context.WithCancel(t.Context())
-		go b.Follow(ctx)
-		f.do(func() { f.inbox = []mail.Message{{Body: []byte("old"), Age: time.Hour, Urgent: true}} })
-		if err := say(b, "early"); f.looks != 0 || !errors.Is(err, ErrNotKept) || len(f.outcomes) != 0 {
-			t.Errorf("a book that is not kept looked %d times, and said %v", f.looks, err)
+func TestAnArrivalAndItsShowingWriteNothing(t *testing.T) {
+	writes := func(kept bool) int {
+		w := started(t)
+		if !kept {
+			w.must((*Book).Erase)
 		}
-		f.do(func() { check(t, b.Begin()) })
-		f.do(func() { f.arrive("new") })
-		f.do(func() { check(t, say(b, "x")) })
-		f.do(func() { f.outcomes["x"] = mail.Outcome{State: mail.Failed, Reason: mail.Unconfirmed} })
-		f.do(func() { check(t, say(b, "y")) })
-		f.do(func() { delete(f.outcomes, "y") })
-		looks := f.looks
-		if f.do(stop); f.looks > looks+1 {
-			t.Errorf("an idle book looked %d times", f.looks-looks)
+		w.wait(time.Minute)
+		before := w.Writes(home)
+		for range 5 {
+			w.get("text")
+			w.read("")
+			w.wait(time.Second)
 		}
-		b = b.reopen()
-		ctx, stop = context.WithCancel(t.Context())
-		go b.Follow(ctx)
-		f.do(func() { f.outcomes["x"] = mail.Outcome{State: mail.Delivered} })
-		f.do(stop)
-		expect(t, b, "received old", "received new", "sent x", "outcome failed unconfirmed", "sent y", "outcome failed unknown", "outcome delivered")
-		if entries := readAll(t, b); entries[1].At.Sub(entries[0].At) < time.Hour || !entries[0].Urgent || len(b.open) != 0 {
-			t.Errorf("%d open: %+v", len(b.open), entries)
-		}
-	})
-}
-
-func TestCancel(t *testing.T) {
-	b, f := newBook(t)
-	check(t, b.Begin())
-	check(t, say(b, "x"))
-	for _, id := range []string{"of a program", "cut off"} {
-		f.Send(mail.Offer{IdempotencyKey: id})
+		return w.Writes(home) - before
 	}
-	for _, id := range []string{"x", "of a program"} {
-		_, err := b.Cancel(id)
-		check(t, err)
-	}
-	_, err := b.Unsay(mail.Offer{IdempotencyKey: "cut off", Body: []byte("y")}, "")
-	check(t, err)
-	if _, err := b.Unsay(mail.Offer{IdempotencyKey: "never taken"}, ""); !errors.Is(err, mail.ErrNoSuchID) || len(f.outcomes) != 3 {
-		t.Errorf("got %v, and the node has %v", err, f.outcomes)
-	}
-	b = b.reopen()
-	check(t, b.copyOutcomes())
-	expect(t, b, "sent x", "cancel", "sent y", "cancel", "outcome failed expired", "outcome failed expired")
-}
-
-func TestAFailedWriteMovesNoCursor(t *testing.T) {
-	b, f := newBook(t)
-	check(t, b.Begin())
-	path := string(b.file)
-	check(t, os.Rename(path, path+"-away"))
-	f.arrive("one")
-	if b.copyInbox() == nil {
-		t.Error("the copy did not fail")
-	}
-	if err := say(b, "x"); !errors.Is(err, context.Canceled) {
-		t.Errorf("a message that was sent and not entered gave %v", err)
-	}
-	check(t, os.Rename(path+"-away", path))
-	if page, _ := b.Read(""); page.Trouble == "" || page.InboxCursor != "" {
-		t.Errorf("%+v", page)
-	}
-	check(t, b.copyInbox())
-	check(t, say(b, "x"))
-	expect(t, b, "received one", "sent x")
-}
-
-func TestWhatDamageCostIsCopiedAgain(t *testing.T) {
-	for _, restart := range []bool{false, true} {
-		b, f := newBook(t)
-		check(t, b.Begin())
-		f.arrive("one", "two", "three")
-		check(t, b.copyInbox())
-		text, err := os.ReadFile(string(b.file))
-		check(t, err)
-		check(t, os.WriteFile(string(b.file), []byte(strings.Replace(string(text), `"id":"1"`, `"id":"1?`, 1)), 0o600))
-		if restart {
-			b = b.reopen()
-		}
-		if page, _ := b.Read(""); page.InboxCursor != "" {
-			t.Errorf("the cursor %s would free a message that is not in the book", page.InboxCursor)
-		}
-		b = b.reopen()
-		check(t, b.copyInbox())
-		expect(t, b, "received one", "gap", "received three", "received two")
+	if with, without := writes(true), writes(false); with != without {
+		t.Errorf("%d batches with conversations, and %d without", with, without)
 	}
 }
 
-// Release 245135b has trimmed this file, and dropped a message that nobody had seen.
-func TestAReleasedFileOpensWhole(t *testing.T) {
-	b, f := newBook(t)
-	f.arrive("dropped", "kept")
-	check(t, os.WriteFile(string(b.file), []byte(`{"kind":"gap","inbox":"2"}
-{"kind":"received","id":"freed","with":"b","body":"b2xk","at":"2027-01-01T00:00:00Z"}
-{"kind":"received","id":"1","with":"b","body":"a2VwdA==","at":"2027-01-01T00:00:00Z","inbox":"2"}
-
-{"kind":"sent","id":"x","with":"b","body":"eA==","at":"2027-01-01T00:00:00Z","key":"x"}
-
-{"kind":"outcome","id":"x","at":"2027-01-01T00:00:01Z","state":"delivered"}
-`), 0o600))
-	b = b.reopen()
-	check(t, b.copyInbox())
-	expect(t, b, "gap", "received old", "received kept", "sent x", "outcome delivered", "received dropped")
-}
-
-func TestAWriteThatWasCutShortIsMadeAgain(t *testing.T) {
-	b, f := newBook(t)
-	check(t, b.Begin())
-	for _, body := range []string{"one", "two"} {
-		f.arrive(body)
-		check(t, b.copyInbox())
+func TestAMessageKeepsItsFieldsWhenItLeavesTheInbox(t *testing.T) {
+	w := started(t)
+	w.arrive(clinic, mail.Offer{Urgent: true, Fields: mail.Fields{Type: "image/jpeg", ReplyTo: "home.1", Ask: []string{"Yes", "No"}, FromPerson: "bo"}}, long("photo", 60_000))
+	before := w.read("").Entries
+	w.ackAll()
+	w.restart()
+	if after := w.read("").Entries; !reflect.DeepEqual(before, after) || w.inInbox() != 0 || after[0].With != "bo@clinic" {
+		t.Errorf("%.200v became %.200v", before, after)
 	}
-	text, err := os.ReadFile(string(b.file))
-	check(t, err)
-	check(t, os.WriteFile(string(b.file), text[:bytes.LastIndex(text, []byte(`"body"`))], 0o600))
-	b = b.reopen()
-	check(t, b.copyInbox())
-	expect(t, b, "received one", "gap", "received two")
 }
 
-func TestOnlyWhatWasShownIsDropped(t *testing.T) {
-	long.Test(t)
-	b, f := newBook(t)
-	check(t, b.Begin())
-	const messages = 2 * (2 * maxShare) / mail.MaxBody
-	f.arrive(slices.Repeat([]string{strings.Repeat("x", mail.MaxBody)}, messages)...)
-	f.inbox[0].From = "never-opened"
-	for shown, rounds := 1, 0; shown < messages; rounds++ {
-		check(t, b.copyInbox())
-		if rounds%2 == 1 {
-			b = b.reopen()
+func TestThePageGetsAllThatAProgramAcknowledges(t *testing.T) {
+	w := started(t)
+	w.get(numbered(40, 30_000)...)
+	w.restart()
+	if w.ackAll(); w.inInbox() == 0 {
+		t.Error("one event has written them all")
+	}
+	w.restart() // with some still held
+	w.until("the inbox to be empty", func() bool { return w.read("").Unread == 40 && w.inInbox() == 0 })
+	if w.restart(); w.read("").Unread != 40 {
+		t.Error("some are lost")
+	}
+}
+
+func TestOnlyTheReadFrontOfTheInboxIsFreed(t *testing.T) {
+	w := started(t)
+	ids := w.get("a", "b", "c", "d")
+	w.markRead(clinic, ids[0], ids[1], ids[3])
+	if w.must((*Book).FreeRead); w.inInbox() != 2 {
+		t.Errorf("the inbox keeps %d", w.inInbox())
+	}
+	w.alwaysShows("a b c* d")
+}
+
+func TestAPersonFreesWhatSheHasReadBehindAnUnreadMessage(t *testing.T) {
+	w := started(t)
+	w.become("ana", 7)
+	w.markRead(clinic, w.get(numbered(12, 50_000)...)[1:]...)
+	w.must((*Book).FreeRead)
+	w.until("only the unread to be left", func() bool { return w.inInbox() == 1 })
+	w.loseDisk()
+	w.shows("n0* n1 n2 n3 n4 n5 n6 n7 n8 n9 n10 n11")
+	w.tray = mail.OwnTray
+	w.shows("")
+}
+
+func TestConversationsOutliveTheirDiskInOrder(t *testing.T) {
+	w := started(t)
+	w.getRead("a")
+	w.say(clinic, long("b", 60_000))
+	w.loseDisk()
+	w.getRead("c")
+	w.say("off", "d")
+	w.markRead(clinic, w.get("e", "f")[0])
+	w.loseDisk()
+	w.shows("a >b delivered c >d e f*")
+}
+
+func TestNoMarkOutlastsItsMessagesTimeInTheInbox(t *testing.T) {
+	w := started(t)
+	w.markRead(clinic, w.get("erased")...)
+	w.eraseRead("")
+	unread := w.get("freed")
+	w.ackAll()
+	w.markRead(clinic, unread...)
+	w.getRead("read")
+	w.alwaysShows("freed read")
+	if b := w.shelf.books[w.tray]; len(b.marked) > 0 || w.shelf.tables.Len(w.tray, marksTable)+w.shelf.tables.Len(w.tray, ownTexts[asUnread]) > 0 {
+		t.Errorf("%d marks are left", len(b.marked))
+	}
+}
+
+func TestUrgentMailShowsBehindAFlood(t *testing.T) {
+	w := started(t)
+	ids := w.get(numbered(140, 60_000)...)
+	w.arrive(farm, mail.Offer{Urgent: true}, "first", long("help", 2000))
+	page := w.read("")
+	if !page.Full || page.Unread >= 140 || len(page.UrgentWaiting) != 1 || len(page.UrgentWaiting[0].Body) != previewBytes {
+		t.Fatalf("full: %v, with %d unread and %d urgent", page.Full, page.Unread, len(page.UrgentWaiting))
+	}
+	w.markRead(clinic, ids...)
+	if page = w.read(page.Cursor); page.Full || len(page.UrgentWaiting) > 0 || !has(page.Entries, "n139*") || !has(page.Entries, "help*") {
+		t.Error(describe(page.Entries))
+	}
+}
+
+func TestAFullPageStopsOnlyAPersonsProgram(t *testing.T) {
+	for _, personal := range []bool{false, true} {
+		w := started(t)
+		if personal {
+			w.become("ana", 7)
 		}
 		var ids []string
-		entries := slices.DeleteFunc(readAll(t, b), func(e client.Entry) bool { return e.Kind == client.EntryGap || e.Kind == client.EntryRead })
-		for _, e := range entries {
-			if e.ID == fmt.Sprint(shown) {
-				ids, shown = append(ids, e.ID), shown+1
-			}
+		for range 5 {
+			ids = append(ids, w.get(numbered(30, 60_000)...)...)
+			w.ackAll()
+			w.wait(time.Second)
 		}
-		page, _ := b.Read("")
-		info, err := os.Stat(string(b.file))
-		check(t, err)
-		if entries[0].With != "never-opened" || page.InboxCursor != fmt.Sprint(shown) || page.Unread != 1+len(ids) ||
-			len(ids) == 0 || !page.Full && shown < messages || info.Size() > 2*maxShare+copyBatch*2*mail.MaxBody {
-			t.Fatalf("after %d: %d new, the first from %s, cursor %s, %d unread, %d bytes", shown, len(ids), entries[0].With, page.InboxCursor, page.Unread, info.Size())
+		if kept := w.read("").Unread + w.inInbox(); personal != (kept == len(ids)) || personal != (w.inInbox() > 0) {
+			t.Errorf("a person's: %v; the page and the inbox have %d of %d", personal, kept, len(ids))
 		}
-		check(t, b.MarkRead("b", append(ids, "0")))
-	}
-	entries := slices.DeleteFunc(readAll(t, b), func(e client.Entry) bool { return e.Kind == client.EntryRead })
-	if entries[0].Kind != client.EntryGap || len(entries) < 40 || entries[len(entries)-1].ID != fmt.Sprint(messages-1) {
-		t.Errorf("%d entries, the first a %s", len(entries), entries[0].Kind)
+		w.markRead(clinic, ids...)
+		w.until("the rest to be freed", func() bool { return w.inInbox() == 0 })
 	}
 }
 
-func TestOpenMessagesAreBounded(t *testing.T) {
-	b, _ := newBook(t)
-	check(t, b.Begin())
-	for i := range maxOpen - 1 {
-		check(t, b.enter(line{Entry: client.Entry{Kind: client.EntrySent, ID: fmt.Sprint(i)}}))
-	}
-	check(t, say(b, "last"))
-	if _, busy := errors.AsType[*mail.Busy](say(b, "too many")); !busy {
-		t.Error("it was not refused")
-	}
-	check(t, say(b, "last"))
+func TestOnAFullDiskMailCanStillBeReadErasedAndFreed(t *testing.T) {
+	w := started(t)
+	w.say("off", "waits")
+	ids := w.get("a", "b")
+	w.Disk(home).SetFree(0)
+	w.markRead(clinic, ids[0])
+	w.eraseRead(w.read("").Cursor)
+	w.shows(">waits b*")
+	w.ackAll()
+	w.until("the inbox to be empty", func() bool { return w.inInbox() == 0 })
 }
 
-func TestARepeatIsNotRefusedForWantOfConversations(t *testing.T) {
-	b, f := newBook(t)
-	check(t, errors.Join(b.Begin(), say(b, "sent")))
-	b = Open(t.TempDir(), f)
-	check(t, say(b, "sent"))
-	if err := say(b, "new"); !errors.Is(err, ErrNotKept) {
+func TestCancels(t *testing.T) {
+	w := started(t)
+	cancel := func(id string) {
+		w.must(func(_ *Book, now time.Duration, done func(error)) {
+			w.shelf.Cancel(now, w.tray, id, func(_ mail.Outcome, err error) { done(err) })
+		})
+	}
+	done := w.say(clinic, "done")
+	w.say(farm, "arrived")
+	w.wait(time.Second)
+	w.Kill(farm)
+	waiting := w.say(farm, "cancelled")
+	cancel(done)
+	cancel(waiting)
+	again := w.draft(clinic, "again")
+	again.Key += "/again/" + waiting
+	again.IdempotencyKey = again.Key
+	w.offer(again)
+	w.Start(farm)
+	w.wait(time.Minute)
+	w.restart()
+	w.remove(clinic, "")
+	w.alwaysShows(">arrived delivered >cancelled cancel expired again")
+}
+
+func (w *town) unsay(d Draft, after string) (outcome mail.Outcome, err error) {
+	err = w.call(func(_ *Book, now time.Duration, done func(error)) {
+		w.shelf.Unsay(now, w.tray, d, after, func(o mail.Outcome, err error) { outcome = o; done(err) })
+	})
+	return outcome, err
+}
+
+func TestAnOfferThatComesAfterItsCancelIsRefused(t *testing.T) {
+	w := started(t)
+	d := w.draft(clinic, "late")
+	if _, err := w.unsay(d, ""); !errors.Is(err, mail.ErrNoSuchID) {
+		t.Error(err)
+	}
+	if _, err := w.offer(d); !errors.Is(err, mail.ErrKeyReused) {
+		t.Error(err)
+	}
+	w.shows("")
+}
+
+func TestACancelFindsAnOfferThatIsUnderWay(t *testing.T) {
+	w := started(t)
+	d := w.draft("off", "text")
+	w.must(func(b *Book, now time.Duration, done func(error)) {
+		b.Say(now, d, func(mail.Accepted, error) {})
+		w.shelf.Unsay(now, w.tray, d, "", func(_ mail.Outcome, err error) { done(err) })
+	})
+	w.restart()
+	if got := describe(w.read("").Entries); len(got) < 2 || got[0] != ">text" || got[1] != "cancel" || slices.Contains(got[2:], ">text") {
+		t.Error(got)
+	}
+}
+
+func TestWhatMayBeLostIsNotCalledNeverTaken(t *testing.T) {
+	w := started(t)
+	before := w.read("").Cursor
+	w.Kill(clinic)
+	w.restart(w.Wipe)
+	w.wait(time.Minute)
+	w.GiveUp(home, clinic)
+	w.must((*Book).Begin)
+	if outcome, err := w.unsay(w.draft(farm, "a"), before); err != nil || outcome.Reason != mail.Unknown {
+		t.Error(outcome, err)
+	}
+	if _, err := w.unsay(w.draft(farm, "b"), w.read("").Cursor); !errors.Is(err, mail.ErrNoSuchID) {
 		t.Error(err)
 	}
 }
 
-func TestARepeatBeforeTheStartIsEnteredUnlessTheConversationsWereStopped(t *testing.T) {
-	b, f := newBook(t)
-	check(t, errors.Join(b.Begin(), say(b, "noted")))
-	f.outcomes["unanswered"] = mail.Outcome{State: mail.Pending}
-	b = Open(filepath.Join(t.TempDir(), "new"), f)
-	check(t, errors.Join(say(b, "noted"), say(b, "unanswered"), say(b, "unanswered")))
-	b = b.reopen()
-	check(t, b.Begin())
-	catchUp(t, b)
-	expect(t, b, "sent noted", "sent unanswered")
-
-	check(t, b.Erase())
-	b = b.reopen()
-	check(t, errors.Join(say(b, "unanswered"), b.Begin()))
-	catchUp(t, b)
-	expect(t, b)
+func TestOpenMessagesAreBoundedButNoRepeatIsRefused(t *testing.T) {
+	w := newTown(t, sim.Options{}, clinic)
+	first := w.draft("off", "first")
+	w.offer(first)
+	for range maxOpen - 1 {
+		w.say("off", "more")
+	}
+	if _, err := w.offer(w.draft("off", "too many")); !errors.As(err, new(*mail.Busy)) {
+		t.Error(err)
+	}
+	if _, err := w.offer(first); err != nil || len(w.read("").Entries) != maxOpen {
+		t.Error(err, len(w.read("").Entries))
+	}
+	w.must((*Book).Erase)
+	if _, err := w.offer(w.draft("off", "new")); !errors.Is(err, ErrNotKept) {
+		t.Error(err)
+	}
+	if _, err := w.offer(first); err != nil {
+		t.Error(err)
+	}
 }
 
-func FuzzFile(f *testing.F) {
-	f.Add(`{"kind":"sent","id":"a","body":"eA==","at":"2027-01-01T00:00:00Z"}`+"\n"+`{"kind":"received","copied":"foreign"}`+"\n{", "3")
-	f.Fuzz(func(t *testing.T, text, offset string) {
-		b, mailbox := newBook(t)
-		check(t, os.WriteFile(string(b.file), []byte(text), 0o600))
-		b = b.reopen()
-		_, err := b.Read(b.edition + "." + offset)
-		check(t, errors.Join(err, b.copyInbox(), b.copyOutcomes()))
-		mailbox.arrive("a", "b")
-		check(t, errors.Join(b.copyInbox(), say(b, "x")))
-		if entries := readAll(t, b); entries[len(entries)-1].ID != "x" {
-			t.Errorf("the newest entry is lost: %+v", entries)
+func TestAHalfOpenNodeShowsNewMailAndThenMergesTheOld(t *testing.T) {
+	w := newTown(t, sim.Options{Check: true, HalfOpen: true}, clinic, farm)
+	w.getRead("old")
+	w.until("the copies", w.covered)
+	w.Kill(farm)
+	w.restart(w.Wipe)
+	w.get("new")
+	if w.shows("gap new*"); !w.boot.HalfOpen() {
+		t.Fatal("the node is not half open")
+	}
+	w.markRead(clinic, w.read("").Entries[1].ID)
+	w.Start(farm)
+	w.wait(time.Minute)
+	w.alwaysShows("old new")
+}
+
+func FuzzRows(f *testing.F) {
+	e := client.Entry{Kind: client.EntrySent, ID: "home.1", With: "ana@clinic", Body: []byte("text"), Ask: []string{"Yes"}, At: time.Unix(1e9, 0)}
+	f.Add(newLine(Turn{1, 2, 3}, &e, 0).name(), encodeText(&e))
+	f.Fuzz(func(t *testing.T, name string, value []byte) {
+		if l, form, ok := parseName(name); ok && (l.nameIn(form) != name || strings.Contains(l.with.Value(), "/")) {
+			t.Errorf("%q became %q", name, l.nameIn(form))
+		}
+		if e, ok := decodeText(value); ok {
+			if again, _ := decodeText(encodeText(&e)); !reflect.DeepEqual(e, again) {
+				t.Errorf("%+v became %+v", e, again)
+			}
 		}
 	})
-}
-
-func (b *Book) spoil(t *testing.T, old, new string) {
-	t.Helper()
-	text, err := os.ReadFile(string(b.file))
-	if err != nil || !strings.Contains(string(text), old) {
-		t.Fatalf("no %q in %s: %v", old, text, err)
-	}
-	check(t, os.WriteFile(string(b.file), []byte(strings.Replace(string(text), old, new, 1)), 0o600))
-}
-
-func TestAFlippedBitChangesNoText(t *testing.T) {
-	b, f := newBook(t)
-	check(t, b.Begin())
-	f.arrive("10 mg")
-	check(t, b.copyInbox())
-	b.spoil(t, "MTAgbWc=", "MTEgbWc=")
-	b = b.reopen()
-	check(t, b.copyInbox())
-	expect(t, b, "gap", "received 10 mg")
-}
-
-func TestNoCursorIsGivenForWhatIsNotSynced(t *testing.T) {
-	b, f := newBook(t)
-	check(t, b.Begin())
-	f.arrive("evacuate")
-	check(t, b.copyInbox())
-	syncFile = func(*os.File) error { return syscall.EIO }
-	b = b.reopen()
-	page, err := b.Read("")
-	syncFile = (*os.File).Sync
-	if err != nil || len(page.Entries) != 1 || page.InboxCursor != "" {
-		t.Errorf("got %+v, %v", page, err)
-	}
-	if page, _ := b.Read(""); page.InboxCursor != "1" {
-		t.Errorf("once the disk works: %+v", page)
-	}
-}
-
-func TestTheBookKeepsToItsShareOfASmallDisk(t *testing.T) {
-	long.Test(t)
-	const disk = 12 << 20
-	b, f := newBook(t)
-	b.limitTo(shareOf(disk))
-	check(t, b.Begin())
-	f.arrive(slices.Repeat([]string{strings.Repeat("x", 30_000)}, 400)...)
-	for i := range f.inbox {
-		check(t, errors.Join(b.copyInbox(), b.MarkRead("b", []string{fmt.Sprint(i)})))
-		if info, err := os.Stat(string(b.file)); err != nil || info.Size() > disk/3 {
-			t.Fatalf("after %d messages the file has %d bytes: %v", i, info.Size(), err)
-		}
-	}
-	if page, _ := b.Read(""); page.Unread != 0 || page.InboxCursor != "400" {
-		t.Errorf("%d are unread, and the cursor is %s", page.Unread, page.InboxCursor)
-	}
-}
-
-func TestBeginningKeepsAFileThatHasTurnedUp(t *testing.T) {
-	b, f := newBook(t)
-	early := Open(filepath.Dir(string(b.file)), f)
-	check(t, errors.Join(b.Begin(), say(b, "come at noon"), early.Begin()))
-	expect(t, early, "sent come at noon")
 }

@@ -15,10 +15,18 @@ import (
 type Needs struct {
 	// Forwards are those of the settings. Each holds all mail until its reader has moved.
 	Forwards []Forward
-	// Copies are the cursors of those who must have each message, and never ask for it to be freed.
-	Copies []string
+	Page     Page // or nil
 	// Look, if set, sees the mail in the event that frees it. Nothing is acknowledged or freed if it fails.
 	Look func(now time.Duration, freeing []mail.Entry) error
+}
+
+// A Page must have each message before it is freed, and never asks for that.
+type Page interface {
+	// Take returns those of the entries that it can do without, and may reuse their slice. It calls [Readers.Review] once
+	// it has the others.
+	Take(now time.Duration, entries []mail.Entry) []mail.Entry
+	// Freed follows in the same event, unless the change is refused.
+	Freed(now time.Duration, entries []mail.Entry)
 }
 
 // A Forward is a reader that the node runs itself.
@@ -48,15 +56,10 @@ func (r Readers) holders(stored list) list {
 
 // unneeded returns the entries that every holder has passed, if one of those takes whole messages.
 func (r Readers) unneeded(now time.Duration, holders list) ([]mail.Entry, error) {
-	if !slices.ContainsFunc(holders, func(one reader) bool { return !one.notifies }) {
+	if r.box.HalfOpen() || !slices.ContainsFunc(holders, func(one reader) bool { return !one.notifies }) { // a dark friend may know of another reader
 		return nil, nil
 	}
-	for _, cursor := range r.needs.Copies {
-		if _, err := r.tray.Join(now, "", cursor); errors.Is(err, mail.ErrBadCursor) { // another node's has passed nothing
-			return nil, nil
-		}
-	}
-	return r.tray.Passed(now, append(holders.cursors(), r.needs.Copies...))
+	return r.tray.Passed(now, holders.cursors())
 }
 
 // change is the one way in which readers free mail. It adds the unneeded entries to a change, but for those that are spared.
@@ -64,6 +67,9 @@ func (r Readers) change(now time.Duration, holders list, c state.Change, spared 
 	entries, err := r.unneeded(now, holders)
 	if spared != nil {
 		entries = slices.DeleteFunc(entries, spared)
+	}
+	if len(entries) > 0 && r.needs.Page != nil {
+		entries = r.needs.Page.Take(now, entries)
 	}
 	if err == nil && len(entries) > 0 && r.needs.Look != nil {
 		err = r.needs.Look(now, entries)
@@ -73,7 +79,10 @@ func (r Readers) change(now time.Duration, holders list, c state.Change, spared 
 		return
 	}
 	c.Free = entries
-	r.commit(now, c, done)
+	r.commit(now, c, func(answer error) { err = answer; done(answer) })
+	if err == nil && len(entries) > 0 && r.needs.Page != nil { // a refusal comes at once
+		r.needs.Page.Freed(now, entries)
+	}
 }
 
 func (r Readers) commit(now time.Duration, c state.Change, done func(error)) {

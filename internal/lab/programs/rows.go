@@ -38,11 +38,7 @@ func (p *program) deleteRows(n *node.Node, now time.Duration) {
 			all = append(all, p.change(rowFact(name), absent))
 		}
 	}
-	n.Commit(now, state.Change{Delete: []state.Range{state.Prefix(state.Key{Table: table, Name: prefix})}}, func(err error) {
-		for _, done := range all {
-			done(err)
-		}
-	})
+	n.Commit(now, state.Change{Delete: []state.Range{state.Prefix(state.Key{Table: table, Name: prefix})}}, eachOf(all))
 }
 
 func (p *program) readRows(n *node.Node, now time.Duration) {

@@ -15,6 +15,9 @@ func (b *Box) State(now time.Duration) (*state.Store, error) {
 	return b.state, nil
 }
 
+// HasState reports whether State would give those tables, or nil.
+func (b *Box) HasState(tables *state.Store) bool { return b.state == tables }
+
 // Check returns an invariant that does not hold, which only a bug can cause.
 func (b *Box) Check() error {
 	if b.state == nil {

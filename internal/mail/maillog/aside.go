@@ -19,7 +19,7 @@ const (
 
 // AppendAside is Append for a record that is no mail.
 func (l *Log) AppendAside(now time.Duration, data []byte) Record {
-	if l.disk.Filling != nil && len(l.disk.Filling.Body)+len(data) > asideInBatch {
+	if b := l.disk.Filling; b != nil && len(b.Body)-b.Rare().Local+len(data)-batch.LocalSize(data) > asideInBatch {
 		l.disk.Filling = nil
 	}
 	return l.Append(now, data)
@@ -30,7 +30,7 @@ func asideSize(r Record) int {
 	if kinds := r.Data[0] &^ (FirstKind - 1); kinds != AsideKind && kinds != StateKind {
 		return 0
 	}
-	return len(r.Data)
+	return len(r.Data) - batch.LocalSize(r.Data)
 }
 
 // tooMuchAside reports whether a trim that carries so many bytes of such records must leave a batch to the next.

@@ -13,7 +13,8 @@ import (
 // links less. A smaller one is fetched sooner by a catch-up, and has fewer batches to index. journal/packed-history.md
 // has the measurements.
 const (
-	slack = 64 << 10
+	slack      = 64 << 10
+	localShare = 8
 	// A busy log may have this much waste for each brief, which is about what carrying one costs beside new mail.
 	wasteForBrief = 64
 	// A quiet log may have waste of this part of its briefs' size, or leastTidy.
@@ -34,12 +35,19 @@ const (
 type bulk struct {
 	bytes, batches int
 	records        int // see User.Live
+	local          int // of those
 	briefs         batch.Tally
 }
 
+// earning is the live bytes that entitle the log to waste. Friends hold the waste, and a catch-up fetches it, but neither has the
+// local records. So those count only enough that a round of trims does not write them again for too little.
+func (b bulk) earning() int { return b.records - b.local + b.local/localShare }
+
 func (b bulk) live() int { return b.records + int(b.briefs.Bytes) }
 
-func (b bulk) allowed() int { return b.live() + b.records + wasteForBrief*int(b.briefs.Count) + slack }
+func (b bulk) allowed() int {
+	return b.live() + b.earning() + wasteForBrief*int(b.briefs.Count) + slack
+}
 
 func (b bulk) wasteful() bool { return b.bytes > b.allowed() }
 
@@ -54,13 +62,13 @@ func (b bulk) fragmented(budget int64) bool {
 }
 
 // cramped is wasteful for a log with little room, on its own disk or at its friends.
-func (b bulk) cramped() bool { return b.bytes > b.live()+b.live()/8+slack/4 }
+func (b bulk) cramped() bool { return b.bytes > b.live()+(b.earning()+int(b.briefs.Bytes))/8+slack/4 }
 
 // untidy is wasteful for a log that is quiet.
 func (b bulk) untidy() bool { return b.excess() > 0 }
 
 func (b bulk) excess() int {
-	return b.bytes - b.live() - b.records - max(int(b.briefs.Bytes)/tidyShare, leastTidy)
+	return b.bytes - b.live() - b.earning() - max(int(b.briefs.Bytes)/tidyShare, leastTidy)
 }
 
 // A lull is the time since the last record that was no trim. A log is quiet once that is as long as a trim takes, so mail

@@ -155,7 +155,7 @@ test("a node that has lost its disk says why it has no alerts, and then that urg
   for (const node of ["home-7", "clinic"]) await kill(node);
   await start("home-7", { wiped: true });
   const page = await open("home-7", phone);
-  await see(page, "#in-inbox", "does not know its mail yet");
+  await see(page, "#warnings", "catching up");
   await goTo(page, "Alerts");
   await see(page, "#alerts-unknown", "cannot show or send");
   await moment();

@@ -296,9 +296,6 @@ test("a message whose answer was lost with the node's disk is not cancelled", as
   await kill("clinic");
   await start("clinic", { wiped: true });
   await page.unrouteAll({ behavior: "wait" });
-  await page.waitForResponse((response) => response.status() === 202);
-  await moment();
-  await press(page, "Start");
   await see(page, ".bubble", "Come at noon", "Waiting", "keeps trying");
   assert.match(await voltmesh("clinic", ["outbox"]), /off-4 +pending/);
 });

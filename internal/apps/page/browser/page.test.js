@@ -309,7 +309,6 @@ test("urgent mail is marked for its reader", async () => {
 test("a node that is behind says whom it waits for, and can give that friend up", async () => {
   const page = await open("wiped", phone);
   await see(page, "#warnings", "Mail has stopped", `hear from ${ruined}`);
-  await page.getByRole("button", { name: "Start" }).click();
   await writeTo(page, home);
   await say(page, "Anyone?");
   await see(page, ".bubble", "Still sending", "catching up");

@@ -1,9 +1,34 @@
 package batch
 
+// LocalSize is how many bytes of a record friends do not get.
+func LocalSize(data []byte) int {
+	if data[0]&^1 != LocalKind {
+		return 0
+	}
+	return len(data) - 1
+}
+
+// AddLocal counts a record of the batch, and returns its LocalSize.
+func (b *Batch) AddLocal(data []byte) int {
+	size := LocalSize(data)
+	if size > 0 {
+		b.SetRare().Local += size
+	}
+	return size
+}
+
+// CopySize is about the Size of a friend's copy.
+func (b *Batch) CopySize() int {
+	if b.rare == nil {
+		return b.Size
+	}
+	return b.Size - b.rare.Local
+}
+
 // WithoutLocal returns a body as friends get it. It is [Blanked] if it had any record of LocalKind or the next kind.
 func (b *Batch) WithoutLocal(body []byte) []byte {
 	blanked := b.Blank(body, func(r Record) []byte {
-		if r.Data[0]&^1 == LocalKind {
+		if LocalSize(r.Data) > 0 {
 			return []byte{KindTick}
 		}
 		return nil

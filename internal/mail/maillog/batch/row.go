@@ -26,7 +26,7 @@ type Row struct {
 	Bytes   int      // of all batches
 	Head    mark.Mark
 	Places  [Levels]uint64 // places in this term
-	Backlog int            // bytes that are not Kept
+	Backlog int            // bytes of the copies that are not Kept
 	Unnoted int            // bytes that were Confirmed alone; see Disk.NoteAlone
 
 	Floor     mark.Mark // a key: the batches up to it are trimmed

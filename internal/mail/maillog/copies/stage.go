@@ -113,7 +113,7 @@ func (c *Copier) Forecast(now time.Duration, bytes int) Forecast {
 	}
 	for _, b := range c.row.Batches[c.row.After(batch.Confirmed):] {
 		if b.Holders|b.Sent == 0 {
-			unsent += b.Size
+			unsent += b.CopySize()
 		}
 	}
 	wait, own := f.clearsIn(unsent), f.airtime(bytes)
