@@ -13,8 +13,7 @@ import (
 // links less. A smaller one is fetched sooner by a catch-up, and has fewer batches to index. journal/packed-history.md
 // has the measurements.
 const (
-	slack      = 64 << 10
-	localShare = 8
+	slack = 64 << 10
 	// A busy log may have this much waste for each brief, which is about what carrying one costs beside new mail.
 	wasteForBrief = 64
 	// A quiet log may have waste of this part of its briefs' size, or leastTidy.
@@ -36,12 +35,24 @@ type bulk struct {
 	bytes, batches int
 	records        int // see User.Live
 	local          int // of those
+	localWaste     int
 	briefs         batch.Tally
 }
 
-// earning is the live bytes that entitle the log to waste. Friends hold the waste, and a catch-up fetches it, but neither has the
-// local records. So those count only enough that a round of trims does not write them again for too little.
-func (b bulk) earning() int { return b.records - b.local + b.local/localShare }
+// earning is the live bytes that entitle the log to waste.
+func (b bulk) earning() int { return b.records - b.local + b.localWaste }
+
+// wasteForLocal is the waste that so many local bytes entitle the log to. Friends hold the waste, and a catch-up fetches it,
+// but neither has those bytes. So it is only enough that a round of trims does not write them again for too little,
+// and less if friends are short of room.
+func wasteForLocal(local int, roomAtAFriend func(int) bool) int {
+	const most, least = 8, 128
+	waste := local / most
+	for waste > local/least && !roomAtAFriend(most*waste) {
+		waste /= 2
+	}
+	return waste
+}
 
 func (b bulk) live() int { return b.records + int(b.briefs.Bytes) }
 

@@ -1,5 +1,7 @@
 package batch
 
+import "harborline.example/voltmesh/internal/mail/mark"
+
 // LocalSize is how many bytes of a record friends do not get.
 func LocalSize(data []byte) int {
 	if data[0]&^1 != LocalKind {
@@ -37,4 +39,21 @@ func (b *Batch) WithoutLocal(body []byte) []byte {
 		return body
 	}
 	return blanked
+}
+
+// WithLocal undoes WithoutLocal for a trim's body that a friend has given, as far as own finds the records that it carried.
+func (b *Batch) WithLocal(body []byte, own func(mark.Mark) []byte) []byte {
+	if !Blanked(body) {
+		return body
+	}
+	filled := b.rewrite(body, func(r Record) []byte {
+		if len(r.Data) == 1 && r.Data[0] == KindTick && !b.Has(r.Mark) {
+			return own(r.Mark)
+		}
+		return nil
+	})
+	if filled == nil {
+		return body
+	}
+	return append([]byte{0}, filled...) // others may still be missing
 }

@@ -137,6 +137,7 @@ func (g *Guard) hearBatch(now time.Duration, f *friend, m *keeper.Message) {
 		g.close(now, string(f.name)+" holds mail that this node's disk lacks")
 		return
 	}
+	body = b.WithLocal(body, func(m mark.Mark) []byte { return g.catchUp.Found.Local(m, g.disk.Body) })
 	if g.catchUp.Found.Add(b, body, true) {
 		b.Body = body
 		g.disk.Add(b)
