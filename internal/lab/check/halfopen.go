@@ -197,9 +197,15 @@ func (j *judge) outrun(row int, by time.Duration) bool {
 // startedAgain reports whether an outcome is that of a repeat which a half-open sender took for a new message, as it lacked
 // the first try. A cursor must have been warned.
 func (j *judge) startedAgain(row int, o history.Outcome) bool {
-	m, from := &j.messages[row], j.s.Traffic[row].From
-	told := o.Warned || o.Polled || j.h.Clients.Of(from) == scenario.NoCursor
-	return told && o.State != history.Forgotten && slices.ContainsFunc(j.lives[from].losses, func(own loss) bool {
-		return m.offered <= own.To && own.To < m.partial && own.To < o.At && o.At <= own.caughtUp
+	told := o.Warned || o.Polled || j.h.Clients.Of(j.s.Traffic[row].From) == scenario.NoCursor
+	return told && o.State != history.Forgotten && j.repeatedHalfOpen(row, o.At, o.At)
+}
+
+// repeatedHalfOpen reports whether a row's sender took a repeat of it while half open, after a loss that came between its first
+// try and a time. The node may have been half open until another, unless that is forever.
+func (j *judge) repeatedHalfOpen(row int, by, until time.Duration) bool {
+	m := &j.messages[row]
+	return slices.ContainsFunc(j.lives[j.s.Traffic[row].From].losses, func(own loss) bool {
+		return m.offered <= own.To && own.To < min(m.partial, by) && (until == forever || until <= own.caughtUp)
 	})
 }

@@ -141,7 +141,7 @@ func (s *sender) Recall(now time.Duration, m *outbox.Letter) (done bool) {
 		e.refused[m] = true
 	}
 	underWay := func(other *outbox.Letter) bool {
-		return other.Pending() && s.Stage(other) == outbox.Carried && !e.refused[other]
+		return other.Pending() && !other.Outrun() && s.Stage(other) == outbox.Carried && !e.refused[other]
 	}
 	if !e.voided && !slices.ContainsFunc(e.letters, underWay) {
 		s.void(now, e)

@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+func TestALetterThatWasUnderWayAtAFloodGivesWayToALaterOneAndNeverComesAfterIt(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.reads(resumption, "m1")
+		w.Run(5 * time.Second)
+		underWay := w.write(0, "m2")
+		for w.Node("clinic").Status().Mail.Unread == 0 {
+			w.Run(100 * time.Microsecond)
+		}
+		w.each(func(friend identity.Name) { w.Cut("home", friend) }, "h1", "h2", "h3")
+		w.drownClinic("c3")
+		w.each(func(friend identity.Name) { w.Restore("home", friend) }, "h1", "h2", "h3")
+		w.Run(time.Minute)
+		w.become(0, "pending", underWay...)
+		if held := w.Node("clinic").Status().Mail.HeldUp; len(held) != 1 || held[0].From != "home" || held[0].Cause != mail.WasUnderWay {
+			t.Errorf("%+v", held)
+		}
+
+		w.become(resumption, "delivered", w.write(0, "m3")...)
+		w.become(0, "unknown", underWay...)
+		w.Start("c3")
+		w.opens("clinic")
+		w.become(resumption, "delivered", w.write(0, "m4")...)
+		w.reads(resumption, "m1", "m3", "m4")
+	})
+}
+
+func TestAPouchWaitsUntilItsDestinationIsWhole(t *testing.T) {
+	w := halfOpenTowns(t, 1)
+	w.Run(5 * time.Second)
+	w.Kill("clinic")
+	id := w.entrusts(byCourier("m1", 0))[0]
+	w.Kill("home")
+	w.Kill("c3")
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.opensHalf("clinic")
+	w.Run(time.Minute)
+	w.reads(0)
+	w.Start("c3")
+	w.opens("clinic")
+	w.Start("home")
+	w.become(resumption, "delivered", id)
+	w.reads(resumption, "m1")
+}
+
+func TestACarriedLetterThatWasOutrunExpiresWhileAnotherWaitsForItsDeadline(t *testing.T) {
+	w := halfOpenTowns(t, 1)
+	w.Run(5 * time.Second)
+	w.Kill("clinic")
+	w.SetCouriers("h3", mail.CourierSettings{CarryFor: mail.Nobody})
+	ids := w.entrusts(dueIn(byCourier("m1", 0), 5*time.Minute), dueIn(byCourier("m2", 0), 24*time.Hour))
+	w.Run(5 * time.Second)
+	w.each(w.Kill, "h1", "h2")
+	w.restart("home", w.Wipe)
+	w.opensHalf("home")
+	w.Start("clinic")
+	w.become(resumption, "delivered", w.write(0, "m3")...)
+	w.each(w.Start, "h1", "h2")
+	w.become(10*time.Minute, "expired", ids[0])
+	w.reads(resumption, "m3")
+}
