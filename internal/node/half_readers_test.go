@@ -223,3 +223,21 @@ func TestAPersonsMailWaitsUntilSheIsRenewedOrTheNodeIsWhole(t *testing.T) {
 		})
 	})
 }
+
+func TestARestartBeforeTheLossHoldsUpNobodyThoughItsRecordIsDark(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		reader := &follower{towns: w}
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.Kill("c3")
+		w.restart("clinic")
+		w.deliverFrom("h1", "other")
+		reader.has("m1", "other")
+		w.each(w.Kill, "clinic", "c1", "c2")
+		w.Wipe("clinic")
+		w.each(w.Start, "clinic", "c3")
+		w.opensHalf("clinic")
+		w.write(0, "m2")
+		reader.has("m1", "other", "m2")
+	})
+}

@@ -22,6 +22,7 @@ const (
 type inbox struct {
 	entries map[mail.Entry]*line
 	listed  string // every message before this cursor has a line
+	begunAt string // and that began here; see place.go
 	// While unread messages fill the book, it looks further ahead only for urgent ones and for those that have been read.
 	ahead   string
 	batches int

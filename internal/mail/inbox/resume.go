@@ -81,7 +81,8 @@ func (in *Inbox) resume(now time.Duration, tray mail.Tray, c *feed.Cursor, visit
 				continue
 			}
 			m := in.messageOf(others, e.mark, &r)
-			m.Age, m.AgeIs = r.entry.age+max(0, in.log.Clock(now)-r.entry.takenAt), wire.Estimated
+			stay, accuracy := in.log.SinceOld(now, r.entry.takenAt)
+			m.Age, m.AgeIs = r.entry.age+stay, max(r.entry.ageIs, accuracy)
 			if !visit(m) {
 				return false, nil
 			}

@@ -1,0 +1,52 @@
+package conversation
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/state"
+)
+
+// The page frees little, so after a lost disk no acknowledgement shows what it has read. It therefore stores its place: a
+// cursor before which every message has been opened. A half-open node lets in the senders whose earlier mail lies before
+// that, and the page goes on from there in the old log.
+
+// placePause is the pace at which a half-open node's book looks for a later place, and shows the inbox its cursor.
+const placePause = 2 * time.Second
+
+// firstUnread returns the batch of the oldest message in the inbox that no page has shown, or nil.
+func (b *Book) firstUnread() (first *batch) {
+	for _, l := range b.entries {
+		if l.status == unread && (first == nil || l.batch.number < first.number) {
+			first = l.batch
+		}
+	}
+	return first
+}
+
+// savePlace follows new read marks, and shares their commit.
+func (b *Book) savePlace(now time.Duration) {
+	place := b.listed
+	if first := b.firstUnread(); first != nil {
+		place = first.after
+	}
+	if row, _, _ := b.shelf.tables.Get(b.setting(placeRow)); place != "" && place != string(row.Value) {
+		b.shelf.write(now, state.Change{Put: []state.Put{{Key: b.setting(placeRow), Value: []byte(place)}}}) // an older one is true too
+	}
+}
+
+// placeBeforeLoss is "" unless the node is half open.
+func (b *Book) placeBeforeLoss() string {
+	row, _ := b.shelf.tables.BeforeLoss(b.setting(placeRow))
+	return string(row.Value)
+}
+
+// followLoss is a half-open node's work. Its senders must not wait until somebody opens the page.
+func (b *Book) followLoss(now time.Duration) {
+	if !b.shelf.node.HalfOpen() {
+		return
+	}
+	if latest, err := b.shelf.Book(now, b.tray); err == nil && latest == b {
+		b.scan(now) // the next one goes on
+		b.wakeAt(now + placePause)
+	}
+}
