@@ -137,3 +137,27 @@ func TestTheLinesFollowTheMemory(t *testing.T) {
 		t.Errorf("%d entries are left", len(entries))
 	}
 }
+
+// BenchmarkTheFirstPage is the first call after a start, with 100,000 messages in the inbox that have all been read.
+func BenchmarkTheFirstPage(b *testing.B) {
+	w := newTown(b, sim.Options{}, clinic)
+	for range 100 {
+		for range 1000 {
+			w.Send(clinic, mail.Offer{To: home, Body: make([]byte, 100), Deadline: time.Hour})
+		}
+		w.wait(5 * time.Second)
+	}
+	w.must(func(book *Book, now time.Duration, done func(error)) { done(nil) })
+	for page := w.read(""); page.Unread > 0; page = w.read(page.Cursor) {
+		var ids []string
+		for _, e := range page.Entries {
+			ids = append(ids, e.ID)
+		}
+		w.markRead(clinic, ids...)
+	}
+	for b.Loop() {
+		w.shelf.Forget(w.tray)
+		w.must(func(book *Book, now time.Duration, done func(error)) { _, err := book.Read(now, ""); done(err) })
+	}
+	b.Log(len(w.shelf.books[w.tray].lines))
+}

@@ -26,6 +26,7 @@ type inbox struct {
 	// While unread messages fill the book, it looks further ahead only for urgent ones and for those that have been read.
 	ahead   string
 	batches int
+	warm    bool // see warmUp
 	sorted  bool // the lines of the first scan have their places among the stored ones
 	// previews tell of that urgent mail, oldest first. They are not entries, so that each conversation keeps its order.
 	// A sender has one, so that its flood hides nobody else's.
@@ -53,6 +54,17 @@ func (b *Book) scan(now time.Duration) error {
 		return err
 	}
 	return nil
+}
+
+// warmUp goes through the node's own inbox once after an opening. That can be too large for the page's first call to wait for.
+func (b *Book) warmUp(now time.Duration) {
+	if !b.warm && b.kept && !b.tray.Personal() {
+		if _, err := b.shelf.Book(now, b.tray); err == ErrLoading {
+			b.wakeAt(now + retryPause)
+		} else if b.warm = err != nil || b.scan(now) != ErrLoading; !b.warm {
+			b.wakeAt(now + stepPause)
+		}
+	}
 }
 
 func (b *Book) scanStep(now time.Duration) error {

@@ -153,9 +153,14 @@ func (b *Book) learn(now time.Duration, l *line, f facts) {
 func (b *Book) learnNow(now time.Duration, l *line, f facts) {
 	if l != nil {
 		b.learn(now, l, l.facts|f)
-		b.saveAt = now
-		b.saveFacts(now)
+		b.saveNow(now, l)
 	}
+}
+
+func (b *Book) saveNow(now time.Duration, l *line) {
+	b.saveSoon(now, l)
+	b.saveAt = now
+	b.saveFacts(now)
 }
 
 func (b *Book) saveSoon(now time.Duration, l *line) {

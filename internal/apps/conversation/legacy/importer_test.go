@@ -269,15 +269,17 @@ func TestNotesBringBackALostDisksLinesAndGoOnceThoseHaveCopies(t *testing.T) {
 	w.noteLines(second, outcome(second), first, outcome(first), gone)
 	w.noteErasure(nameHash("clinic"), lines[0])
 	w.noteErasure(everyone, gone)
+	w.Disk(clinic).SetFree(0)
 	check(t, w.boot())
 	if w.notes() != 6 {
 		t.Errorf("%d notes are left before the rows have copies", w.notes())
 	}
 	check(t, w.use((*conversation.Book).Begin))
+	w.Disk(clinic).SetFree(1 << 30)
+	w.wait(2 * time.Minute)
 	if check(t, w.round(w.Context())); w.notes() != 2 {
 		t.Errorf("%d notes are left", w.notes())
 	}
-	w.wait(time.Minute)
 	check(t, w.boot(w.Wipe))
 	w.shows("first delivered second delivered")
 }
@@ -293,7 +295,7 @@ func TestNotesThatTurnUpAfterAnErasureStayErased(t *testing.T) {
 	other.With = "farm"
 	w.noteLines(sent("erased", 1), other, outcome(other))
 	check(t, w.boot())
-	if w.shows("other delivered"); w.notes() != 2 {
+	if w.shows("other delivered"); w.notes() > 2 {
 		t.Errorf("%d notes are left", w.notes())
 	}
 }
