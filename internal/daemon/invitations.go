@@ -1,17 +1,20 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/invite"
-	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
@@ -24,30 +27,37 @@ const porterPause = 250 * time.Millisecond
 const porterRound = 2 * time.Second
 
 type invitations struct {
-	invite.Porter
 	wake chan struct{}
+
+	turn     sync.Mutex // is taken before the daemon's, and guards the rest
+	porter   invite.Porter
+	removals map[identity.Name]int
+	imported bool // the file of an earlier release
 }
 
 // startPorter has the invitations tended until ctx ends.
 func (d *daemon) startPorter(ctx context.Context) {
-	p, tray := &d.invitations, desk{d, mail.Person{Name: mail.Porter, Tray: mail.PorterTray}}
-	d.locked(func() { p.wake = make(chan struct{}, 1) })
-	p.Node, p.Self = lodge{tray}, d.settings.Membership
+	wake, tray := make(chan struct{}, 1), desk{d, mail.Person{Name: mail.Porter, Tray: mail.PorterTray}}
+	d.locked(func() { d.invitations.wake = wake })
+	d.invitations.porter = invite.Porter{Host: porterHost{d}, Self: d.settings.Membership}
 	go func() {
 		const lastPause = 10 * time.Second
 		for wait := porterPause; pause(ctx, porterPause); {
 			grown := tray.InboxGrowth()
 			var again <-chan time.Time
-			if busy, err := p.Tend(); err != nil {
+			pace, err := askPorter(d, (*invite.Porter).Tend)
+			if _, closed := errors.AsType[*mail.Closed](err); closed {
+				again = time.After(porterRound)
+			} else if edited, failure := d.editFriends(); cmp.Or(err, failure) != nil {
 				grown, again, wait = nil, time.After(wait), min(2*wait, lastPause)
-			} else if wait = porterPause; busy || grown == nil {
+			} else if wait = porterPause; pace == invite.Busy || edited || grown == nil {
 				continue
-			} else if !p.Idle() {
+			} else if pace == invite.Waiting {
 				again = time.After(porterRound)
 			}
 			select {
 			case <-ctx.Done():
-			case <-p.wake:
+			case <-wake:
 			case <-grown:
 			case <-again:
 			}
@@ -55,113 +65,111 @@ func (d *daemon) startPorter(ctx context.Context) {
 	}()
 }
 
-// A lodge is an [invite.Node].
-type lodge struct{ desk }
-
-func (d lodge) Running() time.Duration { return d.clock.Now() }
-func (d lodge) Wall() time.Time        { return time.Now().Round(0) }
-
-func (d lodge) Load() ([]byte, error) { return folder.ReadInvitations(d.options.Dir) }
-
-func (d lodge) Save(data []byte) error {
-	if d.halted.Load() { // the next boot may have read the file
-		return context.Canceled
+// askPorter gives the porter what the folder says, makes a call, and waits for its answer.
+func askPorter[T any](d *daemon, call func(*invite.Porter, time.Duration, func(T, error))) (none T, err error) {
+	i := &d.invitations
+	i.turn.Lock()
+	unlock := sync.OnceFunc(i.turn.Unlock)
+	defer unlock()
+	if i.removals, err = folder.Removals(d.options.Dir); err == nil && !i.imported {
+		err = d.importInvitations()
 	}
-	return folder.SaveInvitations(d.options.Dir, data)
-}
-
-func (d lodge) Letters() ([]mail.Message, string, error) {
-	var empty bool
-	err := d.read(func(now time.Duration) error {
-		_, closed := d.node.PinnedNotes(now)
-		empty = d.node.Tray(d.Tray).Empty()
-		return closed
-	})
-	if empty || err != nil { // a look would make the inbox hurry for a reader
-		return nil, "", err
+	if err != nil {
+		return none, err
 	}
-	return d.Inbox("", 256)
-}
-
-func (d lodge) Free(cursor string) error { return d.Ack(readers.Default, cursor) }
-
-func (d lodge) Send(offer mail.Offer) (mail.Accepted, error) {
-	return await(d.daemon, d.ended, func(now time.Duration, done func(mail.Accepted, error)) { d.node.Send(now, offer, done) })
-}
-
-func (d lodge) Friends() map[identity.Name]bool {
-	all := map[identity.Name]bool{}
-	d.locked(func() {
-		for _, f := range d.friends.list {
-			all[f.Certificate.Name] = f.up
-		}
+	return await(d, d.ended, func(now time.Duration, done func(T, error)) {
+		defer unlock()
+		call(&i.porter, now, done)
 	})
-	return all
 }
 
-func (d lodge) Removals() (map[identity.Name]int, error) { return folder.Removals(d.options.Dir) }
-
-func (d lodge) Befriend(card identity.Card) error {
-	friend, err := folder.AddInvitedFriend(d.options.Dir, card)
-	if err == nil {
-		d.takeEdit(friend.Certificate.Name, friend)
-		d.log.Printf("%s is a friend by invitation: make a new backup", friend.Certificate.Name)
+func (d *daemon) importInvitations() error {
+	file, err := folder.OldInvitations(d.options.Dir)
+	if err != nil {
+		return err
+	}
+	err = d.change(func(now time.Duration, done func(error)) {
+		d.heedLog(now) // if the log is closed, the porter says so
+		d.invitations.porter.Node = invite.On(d.node)
+		d.invitations.porter.Import(now, file, func(word string) bool {
+			return d.passes.register.Revoked(access.DigestOf("invitation " + word).Pass())
+		}, done)
+	})
+	if d.invitations.imported = err == nil; err == nil && file != nil {
+		folder.RemoveOldInvitations(d.options.Dir)
 	}
 	return err
 }
 
-func (d lodge) Keys(name identity.Name) (latest identity.Generation, revoked bool) {
-	d.locked(func() { latest, revoked = d.notices.set.Generation(name), d.notices.set.Revoked(name) })
-	return latest, revoked
-}
-
-func passOfWord(word string) access.Pass { return access.DigestOf("invitation " + word).Pass() }
-
-func (d lodge) TakenBack(word string) (is bool) {
-	d.locked(func() { is = d.passes.register.Revoked(passOfWord(word)) })
-	return is
-}
-
-func (d lodge) TakeBack(word string) {
-	if !d.TakenBack(word) {
-		d.locked(func() { d.passes.register.Revoke(passOfWord(word)); d.enforce() })
+// editFriends makes the porter's edits, and reports whether any has worked.
+func (d *daemon) editFriends() (edited bool, failures error) {
+	i := &d.invitations
+	i.turn.Lock()
+	defer i.turn.Unlock()
+	for i.imported {
+		var edit invite.Edit
+		var due bool
+		var err error
+		if i.removals, err = folder.Removals(d.options.Dir); err == nil {
+			d.event(func(now time.Duration) { edit, due = i.porter.NextEdit(now) })
+		}
+		if !due {
+			return edited, errors.Join(failures, err)
+		}
+		if edit.Card == nil {
+			err = d.RemoveFriend(edit.Name)
+		} else if friend, failure := folder.AddInvitedFriend(d.options.Dir, *edit.Card); failure != nil {
+			err = failure
+		} else {
+			d.takeEdit(edit.Name, friend)
+			d.log.Printf("%s is a friend by invitation: make a new backup", edit.Name)
+		}
+		d.event(func(now time.Duration) { i.porter.Edited(now, edit, err) })
+		edited, failures = edited || err == nil, errors.Join(failures, err)
 	}
+	return false, nil
 }
 
-func (d lodge) LastGiveUp() (term uint64) {
-	d.read(func(time.Duration) error { term = d.node.LastGiveUp(); return nil })
-	return term
+// A porterHost is an [invite.Host]. Its methods need both mutexes.
+type porterHost struct{ d *daemon }
+
+func (porterHost) Wall() time.Time                   { return time.Now().Round(0) }
+func (porterHost) Random() string                    { return rand.Text() }
+func (h porterHost) Removals(name identity.Name) int { return h.d.invitations.removals[name] }
+
+func (h porterHost) Friends() map[identity.Name]bool {
+	all := map[identity.Name]bool{}
+	for _, f := range h.d.friends.list {
+		all[f.Certificate.Name] = f.up
+	}
+	return all
 }
 
-func (d lodge) Notes() (notes []mail.Note, err error) {
-	err = d.read(func(now time.Duration) (err error) {
-		notes, err = d.node.PinnedNotes(now, d.node.PinnedKeys(mail.InvitationNotes)...)
-		return err
-	})
-	return notes, err
-}
-
-func (d lodge) ChangeNotes(drop []mail.NoteKey, add []mail.Note) error {
-	return d.own().ChangeNotes(drop, add)
+func (h porterHost) Keys(name identity.Name) (latest identity.Generation, revoked bool) {
+	return h.d.notices.set.Generation(name), h.d.notices.set.Revoked(name)
 }
 
 // The methods below are [api.Invitations].
 
-func (d *daemon) Invitations() ([]client.Invitation, error) { return d.invitations.All() }
+func (d *daemon) Invitations() ([]client.Invitation, error) {
+	return askPorter(d, (*invite.Porter).All)
+}
 
 func (d *daemon) Invite(name identity.Name, address string, life time.Duration) (client.Invitation, error) {
 	defer nudge(d.invitations.wake)
-	return d.invitations.Invite(name, address, life)
+	return askPorter(d, func(p *invite.Porter, now time.Duration, done invite.Answer) {
+		p.Invite(now, name, address, life, done)
+	})
 }
 
 func (d *daemon) Accept(name identity.Name, address string) (client.Invitation, error) {
 	defer nudge(d.invitations.wake)
-	return d.invitations.Accept(name, address)
+	return askPorter(d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.Accept(now, name, address, done) })
 }
 
 func (d *daemon) EndInvitation(name identity.Name) (client.Invitation, error) {
 	defer nudge(d.invitations.wake)
-	return d.invitations.End(name)
+	return askPorter(d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.End(now, name, done) })
 }
 
 // LikelyAddress asks the system from which addresses it reaches the friends. That sends nothing.

@@ -13,18 +13,18 @@ const (
 	longestUnsaved = 10 * time.Minute
 )
 
-// A reading is one moment by the book's clock, which never steps, and by the time of day. The book of 9ca07a8 has none.
+// A reading is one moment by the book's clock, which never steps, and by the time of day.
 type reading struct{ Clock, Wall time.Time }
 
-// resume returns the book's time at a start. As for mail, time spent switched off counts only if the date can be believed.
-func (r reading) resume(wall time.Time) time.Time {
+// resume returns the book's time once a boot has run for so long. As for mail, time spent switched off counts only if the date can be believed.
+func (r reading) resume(wall time.Time, running time.Duration) time.Time {
 	switch {
 	case r.Clock.IsZero():
 		return wall
 	case wire.Plausible(r.Wall) && wire.Plausible(wall):
-		return r.Clock.Add(min(max(0, wall.Sub(r.Wall)), swapLife+Life))
+		return r.Clock.Add(min(max(running, wall.Sub(r.Wall)), swapLife+Life))
 	}
-	return r.Clock
+	return r.Clock.Add(running)
 }
 
 // outdates reports whether a restart would go far wrong by the reading that is saved.

@@ -3,6 +3,7 @@ package annex
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -37,6 +38,7 @@ func (a *Annex) HandOver(to *state.Store) {
 	a.handOver(to, mail.PeopleNotes, personRow)
 	a.handOver(to, mail.TallyNotes, sheetRow)
 	a.handOver(to, mail.RevokedNotes, passesRow)
+	a.handOver(to, mail.InvitationNotes, invitationRow)
 }
 
 func (a *Annex) handOver(to *state.Store, class mail.NoteKey, convert func(mail.Note) row) {
@@ -103,4 +105,11 @@ func passesRow(note mail.Note) row {
 		r.value = fmt.Appendf(r.value, "%x %d ?\n", data.Uint64(), data.Uint32())
 	}
 	return r
+}
+
+// invitationRow takes JSON with a name. The row's value is the same.
+func invitationRow(note mail.Note) row {
+	var of struct{ Name string }
+	json.Unmarshal(note.Data, &of) // no porter reads a row that has no name
+	return row{table: state.Invitations, name: of.Name[:min(len(of.Name), state.MaxName)], value: note.Data}
 }
