@@ -27,6 +27,14 @@ func On(n *node.Node) Node { return onNode{n} }
 
 type onNode struct{ *node.Node }
 
+// Rows refuses while the node is half open, since a friend that has yet to answer may know how any invitation has ended.
+func (n onNode) Rows(now time.Duration, prefix state.Key) ([]state.Row, error) {
+	if err := n.Whole(now); err != nil {
+		return nil, err
+	}
+	return n.Node.Rows(now, prefix)
+}
+
 func (n onNode) Letters(now time.Duration) ([]mail.Message, error) {
 	const most = 128 // that one change frees for sure
 	tray := n.Tray(mail.PorterTray)
