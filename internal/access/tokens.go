@@ -28,12 +28,14 @@ type Token struct {
 	Rights Rights
 	Digest Digest
 	Tray   mail.Tray // of the person whose name is the label, if it is hers
+	// Dormant says that it opens no mail for now. See ErrDormant.
+	Dormant bool
 }
 
 // A Grant is a token that is in force.
 type Grant struct {
 	Token
-	// Life ends when the token is revoked or changed, or with the cause ErrUnread.
+	// Life ends when the token is revoked or changed, or with the cause ErrUnread or ErrDormant.
 	Life context.Context
 
 	revoke context.CancelCauseFunc
@@ -89,6 +91,12 @@ func (g *Grants) Set(tokens []Token) { g.Replace(tokens, func(Token) bool { retu
 // ErrUnread refuses a token for the time being.
 var ErrUnread = errors.New("the node cannot read its tokens just now")
 
+// ErrDormant refuses mail to a token, a forward or a link until a half-open node is whole.
+var ErrDormant error = &mail.Closed{
+	Behind: true, HalfOpen: true,
+	Cause: "a friend that has yet to answer may know that this token, forward or link was revoked; one that is made now works at once",
+}
+
 // Replace is Set where some of the others may only be unread. It reports whether any grant has ended.
 func (g *Grants) Replace(tokens []Token, unread func(Token) bool) (ended bool) {
 	g.mu.Lock()
@@ -105,6 +113,8 @@ func (g *Grants) Replace(tokens []Token, unread func(Token) bool) (ended bool) {
 	for digest, grant := range old {
 		if now := g.byDigest[digest]; now == nil && unread(grant.Token) {
 			grant.revoke(ErrUnread)
+		} else if now != nil && now.Dormant != grant.Dormant {
+			grant.revoke(ErrDormant)
 		} else if now != grant {
 			grant.revoke(nil)
 		}

@@ -76,6 +76,8 @@ func (s *server) deskFor(r *http.Request) (Desk, error) {
 		}
 	}
 	switch {
+	case c.Dormant:
+		return nil, access.ErrDormant
 	case c.Rights == access.Person && (named == "" || string(named) == c.Label):
 		desk, err := s.backend.Desk(mail.Person{Name: c.Label, Tray: c.Tray})
 		if errors.Is(err, mail.ErrNoSuchPerson) {

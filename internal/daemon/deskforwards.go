@@ -16,7 +16,7 @@ func (d forwarded) Bulletins(after string) (bulletin.Page, error) {
 	if _, err := d.desk(); errors.Is(err, mail.ErrNoSuchPerson) {
 		return bulletin.Page{}, err
 	}
-	if err := d.barred(); err != nil {
+	if err := d.barred(); err != nil && !errors.Is(err, mail.ErrCatchingUp) {
 		return bulletin.Page{}, err
 	}
 	return d.daemon.Bulletins(after)

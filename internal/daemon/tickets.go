@@ -10,12 +10,14 @@ import (
 
 func (d *daemon) TicketKey() access.TicketKey { return folder.TicketKeyOf(d.settings.Seed) }
 
-// Spent needs the log for a ticket that is older than the process, as an old folder has forgotten those that were spent since.
+// Spent needs the whole log for a ticket that is older than the process, as an old folder has forgotten those that were spent since.
 // Nobody else can have traded a newer one, so the owner can open the page during a catch-up.
 func (d *daemon) Spent(ticket access.Ticket) (spent bool, err error) {
 	err = api.ErrStopping
 	d.locked(func() {
-		err = d.heedLog(d.now)
+		if err = d.heedLog(d.now); err == nil {
+			err = d.node.Whole(d.now)
+		}
 		if spent = d.passes.register.Revoked(ticket.Pass()); spent || ticket.Issued.After(d.passes.began) {
 			err = nil
 		}

@@ -37,7 +37,7 @@ const (
 	elsewhere origin = iota // it never has, so its absence revokes nothing
 	early                   // with a copy from before the register, and the log has yet to rule on it
 	found                   // at a start, or with a copy
-	issued                  // while this process ran, so it is the newest at its place
+	issued                  // while this process ran, so nobody else can have revoked it
 )
 
 // A Folder is one reading of a node's folder.
@@ -57,17 +57,21 @@ type Folder struct {
 type Register struct {
 	entries map[access.Pass]entry
 	origins map[access.Pass]origin
-	present map[access.Pass]string
-	loaded  bool // the file is among the entries
+	latest  map[string]access.Pass // by label, the last that this process has seen issued
+	loaded  bool                   // the file is among the entries
 
 	logged map[access.Pass]entry
 	cursor state.Cursor
 	stale  bool // something has changed that the log has not been asked about
+
+	// sinceLoss is nil unless the log is half open. It has the passes that were issued since then.
+	sinceLoss map[access.Pass]bool
+	lookedAt  time.Duration // for rows from before the loss
 }
 
 // New returns one that knows nothing.
 func New() *Register {
-	return &Register{entries: map[access.Pass]entry{}, origins: map[access.Pass]origin{}, logged: map[access.Pass]entry{}}
+	return &Register{entries: map[access.Pass]entry{}, origins: map[access.Pass]origin{}, latest: map[string]access.Pass{}, logged: map[access.Pass]entry{}}
 }
 
 func (r *Register) add(pass access.Pass, e entry) { r.entries[pass] = r.entries[pass].join(e) }
@@ -92,7 +96,9 @@ func (r *Register) See(f Folder) {
 		case known:
 			r.origins[pass] = found
 		default:
-			r.origins[pass] = arrival
+			if r.origins[pass] = arrival; arrival == issued {
+				r.latest[place] = pass
+			}
 		}
 		if e := r.entries[pass]; !e.revoked {
 			r.entries[pass] = entry{serial: e.serial, place: place}
@@ -103,7 +109,7 @@ func (r *Register) See(f Folder) {
 			r.Revoke(pass)
 		}
 	}
-	r.present, r.stale = f.Places, true
+	r.stale = true
 }
 
 // load takes the whole file only once. If it has other lines later, a copy has been unpacked, of which only a part may have been read.
@@ -143,32 +149,60 @@ func (r *Register) Spend(t access.Ticket, claim string) (allowed bool) {
 	return allowed
 }
 
+// Dormant reports whether a pass is from before the loss of a node that is half open. A friend that has yet to answer may
+// know that it is revoked.
+func (r *Register) Dormant(pass access.Pass) bool {
+	return r.sinceLoss != nil && !r.sinceLoss[pass] && r.origins[pass] != issued
+}
+
 // Learn takes what is new in the tables, and reports whether anything may have changed. It is quick if nothing has,
 // and must come before each answer from the log.
-func (r *Register) Learn(tables *state.Store, date time.Time) (changed bool, _ error) {
+func (r *Register) Learn(tables *state.Store, now time.Duration, date time.Time) (changed bool, _ error) {
 	rows, next, err := tables.Changes(0, table, r.cursor, math.MaxInt)
-	if err != nil || next == r.cursor && !r.stale {
-		return false, err
-	}
-	if next.Edition != r.cursor.Edition {
+	whole := tables.Whole(now) == nil
+	if next.Edition != r.cursor.Edition || whole != (r.sinceLoss == nil) {
 		clear(r.logged)
-	}
-	for _, row := range rows {
-		for pass, e := range entriesIn(string(row.Value)) {
-			if r.origins[pass] == issued && r.entries[pass].serial < e.serial { // the log had it before this process
-				r.origins[pass] = found
-			}
-			r.logged[pass] = r.logged[pass].join(e)
-			if r.add(pass, e); e.revoked && !labelled(e.place) && r.entries[pass].serial == 0 { // so it must not become its label's latest
-				r.entries[pass] = entry{revoked: true, place: gone}
-			}
+		if r.stale, r.sinceLoss = true, nil; !whole {
+			r.sinceLoss = map[access.Pass]bool{}
 		}
 	}
-	if r.cursor, r.stale = next, false; r.loaded {
-		r.ruleOnEarly()
+	looks := !whole && (r.stale || now.Truncate(time.Second) != r.lookedAt) // they turn up with no sign
+	if err != nil || next == r.cursor && !r.stale && !looks {
+		return false, err
+	}
+	for _, row := range rows {
+		r.take(row, !whole && row.Born != state.Beginning)
+	}
+	if changed = next != r.cursor || r.stale; looks {
+		for _, row := range tables.Dormant(state.Key{Table: table}) {
+			changed = r.take(row, false) || changed
+		}
+	}
+	if r.cursor, r.stale, r.lookedAt = next, false, now.Truncate(time.Second); changed && r.loaded {
+		if whole {
+			r.ruleOnEarly()
+		}
 		r.number(date)
 	}
-	return true, nil
+	return changed, nil
+}
+
+func (r *Register) take(row state.Row, sinceLoss bool) (isNew bool) {
+	for pass, e := range entriesIn(string(row.Value)) {
+		if had := r.entries[pass]; r.origins[pass] == issued && had.serial < e.serial { // the log had it before this process
+			r.origins[pass] = found
+			delete(r.latest, had.place)
+		}
+		had := r.logged[pass]
+		r.logged[pass] = had.join(e)
+		if r.add(pass, e); e.revoked && !labelled(e.place) && r.entries[pass].serial == 0 { // so it must not become its label's latest
+			r.entries[pass] = entry{revoked: true, place: gone}
+		}
+		if isNew = isNew || r.logged[pass] != had; sinceLoss {
+			r.sinceLoss[pass] = true
+		}
+	}
+	return isNew
 }
 
 func (r *Register) ruleOnEarly() {
@@ -193,14 +227,25 @@ func (r *Register) number(date time.Time) {
 			highest[e.place], labels = max(highest[e.place], e.serial, counted.serial), append(labels, pass)
 		}
 	}
-	slices.SortFunc(labels, func(a, b access.Pass) int { return cmp.Or(cmp.Compare(r.origins[a], r.origins[b]), cmp.Compare(a, b)) }) // those that have left come first
+	turn := func(pass access.Pass) origin { // those that have left come first, and each label's latest last
+		if r.latest[r.entries[pass].place] == pass {
+			return issued
+		}
+		return r.origins[pass]
+	}
+	slices.SortFunc(labels, func(a, b access.Pass) int { return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(a, b)) })
 	seconds := date.Unix() - time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	for _, pass := range labels {
 		e := r.entries[pass]
-		if outranked := e.serial < highest[e.place]; e.serial == 0 || outranked && r.origins[pass] == issued {
+		switch outranked := e.serial < highest[e.place]; {
+		case e.serial == 0 && !e.revoked && r.Dormant(pass): // a friend may have its serial
+		case e.serial == 0 || outranked && r.latest[e.place] == pass:
+			if r.latest[e.place] != pass && !e.revoked {
+				delete(r.latest, e.place)
+			}
 			e.serial = min(max(highest[e.place]+1, uint32(min(max(0, seconds), 1<<30))), math.MaxInt32)
 			r.entries[pass], highest[e.place] = e, e.serial
-		} else if outranked && r.origins[pass] == found {
+		case outranked && r.origins[pass] == found:
 			r.Revoke(pass)
 		}
 	}
@@ -213,6 +258,9 @@ func (r *Register) Unlogged() (c state.Change, due bool) {
 		e, from := r.entries[pass], r.origins[pass]
 		had, logged := r.logged[pass]
 		listed := from == issued || from == found && r.entries[unlisted].revoked
+		if pass == unlisted && r.sinceLoss != nil { // the list is not complete until the early ones are ruled on
+			continue
+		}
 		if e.serial > had.serial || e.revoked && !had.revoked || listed && !logged {
 			put := state.Put{Key: state.Key{Table: table, Name: strconv.FormatUint(uint64(pass), 36)}, Value: []byte(e.line(pass))}
 			if from != issued {

@@ -83,7 +83,7 @@ func (p *process) hears(log []string) *process {
 		p.commit(state.Change{Put: []state.Put{{Key: state.Key{Table: table, Name: fmt.Sprint("#", len(p.log))}, Value: []byte(value)}}})
 	}
 	for range 100 {
-		if _, err := p.Learn(p.tables, p.date); err != nil {
+		if _, err := p.Learn(p.tables, p.world.Now, p.date); err != nil {
 			p.t.Fatal(err)
 		}
 		c, due := p.Unlogged()

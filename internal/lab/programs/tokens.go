@@ -92,7 +92,7 @@ func (p *program) logTokens(n *node.Node, now time.Duration) (heard bool) {
 	for due := err == nil; due && err == nil; {
 		var change state.Change
 		// A millisecond stands for a second, as no owner renews a link many times in one.
-		_, err = t.register.Learn(tables, time.Unix(2e9+p.clock().Milliseconds(), 0))
+		_, err = t.register.Learn(tables, now, time.Unix(2e9+p.clock().Milliseconds(), 0))
 		t.file, _ = t.register.Text()
 		if heard = err == nil; heard {
 			if change, due = t.register.Unlogged(); due {
@@ -119,7 +119,7 @@ func (p *program) tryTokens(n *node.Node, now time.Duration) {
 	for _, pass := range slices.Sorted(maps.Keys(p.tokens.places)) {
 		if p.tokens.register.Revoked(pass) {
 			p.see(passFact(pass), absent)
-		} else {
+		} else if !p.tokens.register.Dormant(pass) {
 			p.see(passFact(pass), there)
 		}
 	}
