@@ -41,6 +41,12 @@ func (p *program) startTokens() {
 	t.reload()
 }
 
+// restartTokens is for want of enough real starts.
+func (p *program) restartTokens(n *node.Node, now time.Duration) {
+	p.startTokens()
+	p.tryTokens(n, now)
+}
+
 func (t *tokens) reload() {
 	t.register.See(register.Folder{Places: maps.Clone(t.places), File: &t.file, Unread: func(string) bool { return false }})
 	t.file, _ = t.register.Text()
