@@ -91,7 +91,11 @@ func withLeaf(cases map[string]func(run)) map[string]func(run) {
 }
 
 func TestANodeThatLostItsDiskWaitsForAllItsFriends(t *testing.T) {
-	dark := func(r run) { r.outage(scenario.Kill, 3, 0, 60); r.loseDisk(scenario.Wipe, 2, 1) }
+	dark := func(r run) {
+		r.s.Nodes[1].CopyBytes = 1 // with no room at its other friend, it owes nothing while half open
+		r.outage(scenario.Kill, 3, 0, 60)
+		r.loseDisk(scenario.Wipe, 2, 1)
+	}
 	runCases(t, withLeaf(map[string]func(run){
 		"ok: arrives 30 s after the friend is back": func(r run) { dark(r); r.send(5, 0, 2).deliver(90) },
 		"late_resume: just after":                   func(r run) { dark(r); r.send(5, 0, 2).deliver(90.001) },

@@ -311,11 +311,16 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.restart("b", 5, "wipe")
 			s.send(1, 9)
 		},
-		"not erased after all":            func(s script) { s.survivor(109).state(110, "unconfirmed") },
-		"erased, and offered again":       func(s script) { s.erasedAlone(999, "id0").deliver(130) },
-		"erased, and unconfirmed again":   func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
-		"expired waits for a friend":      func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(90, "expired") },
-		"a wiped node waits for a friend": func(s script) { s.wiped(60).busy("c", 90); s.send(12, 999).deliver(90); s.offer(89, 9, 429) },
+		"not erased after all":          func(s script) { s.survivor(109).state(110, "unconfirmed") },
+		"erased, and offered again":     func(s script) { s.erasedAlone(999, "id0").deliver(130) },
+		"erased, and unconfirmed again": func(s script) { s.erasedAlone(9, "id0").state(10, "unconfirmed").state(139, "expired") },
+		"expired waits for a friend":    func(s script) { s.parted(60).send(9, 9).state(18, "unconfirmed").state(90, "expired") },
+		"a wiped node waits for a friend, with mail of a sender that has lost a disk too": func(s script) {
+			s.restart("a", 1, "wipe")
+			s.wiped(60).busy("c", 90)
+			s.send(12, 999).deliver(90)
+			s.offer(89, 9, 429)
+		},
 		"the only friend dies during the offer": func(s script) {
 			s.cut("a", "b", 1.005, 20)
 			s.restart("a", 15, "wipe")
