@@ -26,6 +26,7 @@ type Result struct {
 	Code        string   `json:"code,omitempty"`
 	Error       string   `json:"error,omitempty"`
 	RetryAfterS int      `json:"retry_after_s,omitempty"`
+	Partial     bool     `json:"partial,omitzero"` // as in [Accepted]
 }
 
 // SendBatch offers up to 256 messages in order, in up to 256 KiB of JSON, and returns a result for each. Once one is

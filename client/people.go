@@ -16,6 +16,8 @@ type Person struct {
 	Unconfirmed int      `json:"unconfirmed"`
 	OldestS     float64  `json:"oldest_s"` // of the pending
 	OldestIs    Accuracy `json:"oldest_is,omitempty"`
+	// Dormant says that she is from before a half-open node's loss. Her mail waits until that has caught up, or she is renewed.
+	Dormant bool `json:"dormant,omitzero"`
 }
 
 // Me says whose mail a client gets. Its Person is empty for the node's own.
@@ -24,6 +26,7 @@ type Me struct {
 	Network string `json:"network"`
 	Linked  bool   `json:"linked"` // to some friend
 	Person  Person `json:"person,omitzero"`
+	Partial bool   `json:"partial,omitzero"` // as in [Accepted]
 }
 
 // For returns a client whose calls about mail are those of a person. It needs the node's own token.
@@ -40,13 +43,19 @@ func (c *Client) Me(ctx context.Context) (Me, error) {
 
 // People returns the node's, by name.
 func (c *Client) People(ctx context.Context) ([]Person, error) {
-	answer, err := call[map[string][]Person](ctx, c, http.MethodGet, "/v1/people", nil, nil)
-	return answer["people"], err
+	answer, err := call[struct{ People []Person }](ctx, c, http.MethodGet, "/v1/people", nil, nil)
+	return answer.People, err
 }
 
 // AddPerson gives a name an inbox. Only the command "voltmesh person" makes tokens.
 func (c *Client) AddPerson(ctx context.Context, name string) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/people/"+url.PathEscape(name), nil, nil)
+	return err
+}
+
+// RenewPerson lets a [Person.Dormant] have her mail again.
+func (c *Client) RenewPerson(ctx context.Context, name string) error {
+	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/people/"+url.PathEscape(name)+"/renew", nil, nil)
 	return err
 }
 

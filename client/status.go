@@ -51,10 +51,11 @@ type FriendStatus struct {
 	OtherKey bool    `json:"other_key"` // it is down, and calls with keys that do not match
 }
 
-// MailStatus describes the mailbox. Its counts of messages are 0 until it has caught up.
+// MailStatus describes the mailbox. Its counts of messages are 0 while it is closed, and of new mail while it is half open.
 type MailStatus struct {
 	CaughtUp     bool     `json:"caught_up"`
-	Closed       *Closed  `json:"closed,omitempty"` // nil once it has caught up
+	Closed       *Closed  `json:"closed,omitempty"`  // nil once it has caught up
+	HeldUp       []HeldUp `json:"held_up,omitempty"` // while it is half open, the longest first
 	DiskFull     bool     `json:"disk_full"`
 	Keepers      []string `json:"keepers"`      // the friends that hold the newest batch
 	FullFriends  []string `json:"full_friends"` // that have no room for mail that has no copy, or cannot write
@@ -81,9 +82,17 @@ type MailStatus struct {
 // Closed says why a node gives no answer about its mail.
 type Closed struct {
 	Cause      string   `json:"cause"`
-	Behind     bool     `json:"behind"` // its disk is empty, damaged or old, so it needs every friend that is not given up
-	Cloned     bool     `json:"cloned"` // another copy runs with the same key
+	Behind     bool     `json:"behind"`             // its disk is empty, damaged or old, so it needs every friend that is not given up
+	HalfOpen   bool     `json:"half_open,omitzero"` // it is behind, but new mail flows
+	Cloned     bool     `json:"cloned"`             // another copy runs with the same key
 	WaitingFor []Silent `json:"waiting_for"`
+}
+
+// HeldUp is a sender whose mail waits until a half-open node has caught up.
+type HeldUp struct {
+	From    string  `json:"from"`
+	WaitedS float64 `json:"waited_s"`
+	Cause   string  `json:"cause"` // "unread", "under_way" or "no_claim"
 }
 
 // Silent is a friend that a node waits for.

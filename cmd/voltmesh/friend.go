@@ -115,6 +115,7 @@ func removeFriend(cmd *cobra.Command, dir string, args []string) error {
 const giveUpCost = `Giving up %[1]s has this cost:
   - Mail that only %[1]s holds is lost for good, unless it comes back.
   - Messages that were under way, to or from this node, may end as unknown, and acknowledged ones may come back.
+  - A token, forward or person whose removal only %[1]s knows of works again.
   - %[1]s stays a friend, and is refilled if it returns. While it is away, messages that failed to reach this node stay
     unconfirmed for their senders, and the next catch-up waits for it again.
 If it is gone for good, also run "voltmesh friend remove %[1]s".`
@@ -138,7 +139,7 @@ func giveUpCommand() *cobra.Command {
 			if err := c.GiveUp(ctx, string(name)); err != nil {
 				return err
 			}
-			note("%s is given up. The node opens once its other friends have answered.", name)
+			note("%s is given up. The node has caught up once its other friends have answered.", name)
 			return nil
 		}))
 	cmd.Long = fmt.Sprintf(giveUpCost, "NAME")

@@ -31,7 +31,7 @@ func personCommands() *cobra.Command {
 	add := personTokenCommand("add NAME", "Give a person an inbox, and print her token", func(ctx context.Context, c *client.Client, name string) error {
 		err := c.AddPerson(ctx, name)
 		if refusal, is := errors.AsType[*client.Error](err); is && refusal.Code == "not_added" {
-			if _, absent := c.For(name).Me(ctx); absent == nil {
+			if people, _ := c.People(ctx); slices.ContainsFunc(people, func(p client.Person) bool { return p.Name == name }) {
 				return fmt.Errorf(`%w; for the same person's new token, run "voltmesh person renew %s"`, err, name)
 			}
 		}
@@ -42,7 +42,9 @@ func personCommands() *cobra.Command {
 		people, err := peopleOf(ctx, c)
 		for _, p := range people {
 			err = errors.Join(err, say("%s\t%d", p.Name, p.Unread))
-			if p.InboxUsed >= 1 {
+			if p.Dormant {
+				note(`The mail of %[1]s waits until the node has caught up, or you run "voltmesh person renew %[1]s".`, p.Name)
+			} else if p.InboxUsed >= 1 {
 				note("The inbox of %s is full, so new mail for her waits at its sender until she has read some.", p.Name)
 			}
 		}
@@ -86,7 +88,15 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 		people, err := peopleOf(ctx, c)
 		i := slices.IndexFunc(people, func(p client.Person) bool { return p.Name == string(name) })
 		if i < 0 {
+			if me, _ := c.Me(ctx); me.Partial {
+				err = fmt.Errorf(`the node has no record of %s until it has caught up; "voltmesh person add" gives her a new inbox meanwhile`, name)
+			}
 			return cmp.Or(err, fmt.Errorf(`there is no person called %s: see "voltmesh person list"`, name))
+		}
+		if people[i].Dormant {
+			if err := c.RenewPerson(ctx, string(name)); err != nil {
+				return err
+			}
 		}
 		secret, err := folder.SetPersonToken(dir, name, people[i].ID)
 		if err != nil {

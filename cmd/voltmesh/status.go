@@ -35,6 +35,17 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
+// mostHeldUp is how many senders are shown without --json.
+const mostHeldUp = 20
+
+var holdUps = map[string]string{
+	"unread":    "nothing in reach shows that its earlier mail was read",
+	"under_way": "one of its messages may have arrived just before the disk was lost",
+	"no_claim":  "it cannot say what it sent before, since it has lost history too or runs an earlier release",
+}
+
+func halfOpen(s client.Status) bool { return s.Mail.Closed != nil && s.Mail.Closed.HalfOpen }
+
 func sayStatus(s client.Status) error {
 	rows := []string{
 		fmt.Sprintf("node\t%s of %s, up %s", s.Name, s.Network, time.Duration(s.UptimeS)*time.Second),
@@ -42,8 +53,9 @@ func sayStatus(s client.Status) error {
 		fmt.Sprintf("routes\t%s; fields %d, landmarks %d%s, anchors %d, packets queued %d", either(s.Settled, "settled", "settling"),
 			s.Fields, s.Landmarks, either(s.Landmark, " (this node is one)", ""), len(s.Anchors), s.QueuedPackets),
 	}
-	if s.Mail.CaughtUp {
-		rows = append(rows, fmt.Sprintf("mail\t%d unread, %d pending, %d unconfirmed", s.Mail.Unread, s.Mail.Pending, s.Mail.Unconfirmed),
+	if s.Mail.CaughtUp || halfOpen(s) {
+		rows = append(rows, fmt.Sprintf("mail\t%d unread, %d pending, %d unconfirmed%s", s.Mail.Unread, s.Mail.Pending, s.Mail.Unconfirmed,
+			either(halfOpen(s), ", since the disk was lost", "")),
 			"keepers\t"+cmp.Or(strings.Join(s.Mail.Keepers, ", "), "none"))
 	}
 	if s.Mail.Pending > 0 {
@@ -51,6 +63,9 @@ func sayStatus(s client.Status) error {
 	}
 	if s.Mail.Failed > 0 {
 		rows = append(rows, fmt.Sprintf("failed\t%d ran out of time or were cancelled since the start, the latest to %s", s.Mail.Failed, s.Mail.FailedTo))
+	}
+	for _, h := range s.Mail.HeldUp[:min(len(s.Mail.HeldUp), mostHeldUp)] {
+		rows = append(rows, fmt.Sprintf("held up\t%s, for %s: %s", h.From, age(h.WaitedS), holdUps[h.Cause]))
 	}
 	for _, w := range s.Warnings {
 		rows = append(rows, "warning\t"+printable(w.Text, " "))

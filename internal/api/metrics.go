@@ -94,6 +94,8 @@ func (e *exposition) mesh(status Status) {
 func (e *exposition) mail(status Status) {
 	m := status.Node.Mail
 	e.put("mail_caught_up", m.CaughtUp, "1 once the node knows its mail, and answers about it.")
+	e.put("mail_half_open", m.Closed != nil && m.Closed.HalfOpen, "1 while new mail flows, and the node still waits for a friend.")
+	e.put("mail_held_up_senders", len(m.HeldUp), "Senders whose new mail waits until the node has caught up.")
 	if m.Closed != nil {
 		for _, silent := range m.Closed.WaitingFor {
 			e.put(fmt.Sprintf("mail_awaited_silent_seconds{friend=%q}", silent.Name), silent.For.Seconds(), "How long a friend that the node waits for has been silent.")

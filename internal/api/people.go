@@ -18,6 +18,7 @@ import (
 type People interface {
 	People() ([]client.Person, error)
 	AddPerson(identity.Name) error
+	RenewPerson(identity.Name) error
 	RemovePerson(identity.Name) error
 }
 
@@ -110,6 +111,14 @@ func (s *server) addPerson(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return done, s.backend.AddPerson(name)
+}
+
+func (s *server) renewPerson(r *http.Request) (any, error) {
+	name, err := nameParameter(r)
+	if err != nil {
+		return nil, err
+	}
+	return done, s.backend.RenewPerson(name)
 }
 
 func (s *server) removePerson(r *http.Request) (any, error) {

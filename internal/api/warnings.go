@@ -21,7 +21,9 @@ var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_fail
 func (s Status) Warnings() []client.Warning {
 	warnings, m := []client.Warning{}, s.Node.Mail
 	warn := func(code, text string) { warnings = append(warnings, client.Warning{Code: code, Text: text}) }
-	if m.Closed != nil {
+	if m.Closed != nil && m.Closed.HalfOpen {
+		warn("catching_up", s.explainHalfOpen())
+	} else if m.Closed != nil {
 		warn(explainClosed(m.Closed))
 	}
 	if len(s.Node.Conflicts) > 0 {
@@ -57,7 +59,7 @@ func (s Status) Warnings() []client.Warning {
 		warn("no_link", "no friend is connected, so no mail comes or goes")
 	}
 	// With a friend up, the newest batch lacks its copies only for a moment.
-	if m.Closed == nil && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
+	if (m.Closed == nil || m.Closed.HalfOpen) && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
 		warn("one_copy", "the newest mail is only on this disk")
 	} else if len(m.FullFriends) > 0 {
 		warn("one_copy", "some mail is only on this disk, since these friends have no room for it or cannot write: "+strings.Join(convert(m.FullFriends, nameJSON), ", ")+
@@ -103,6 +105,5 @@ func explainClosed(c *mail.Closed) (code, text string) {
 	case !c.Behind || len(c.WaitingFor) == 0:
 		return "catching_up", c.Error()
 	}
-	return "catching_up", c.Error() + `; get each of those any path to the mesh, or for one that is gone for good run ` +
-		`"voltmesh friend give-up NAME", which loses what it alone holds`
+	return "catching_up", c.Error() + giveUpAdvice
 }

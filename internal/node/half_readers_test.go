@@ -177,6 +177,31 @@ func TestAReaderDoesNotGoOnInTheOldLogAfterASecondLoss(t *testing.T) {
 	})
 }
 
+func TestAHalfOpenNodeFreesNothingThatAnAbsentReaderNeeds(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		pager, printer := &follower{towns: w, name: "pager"}, &follower{towns: w, name: "printer"}
+		printer.has()
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		pager.has("m1")
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		pager.has("m1", "m2")
+		w.drownClinic("c3")
+		w.write(0, "m3")
+		pager.has("m1", "m2", "m3")
+		w.deliverFrom("h1", "first")
+		pager.has("m1", "m2", "m3", "first")
+
+		w.Start("c3")
+		w.opens("clinic")
+		printer.has("m1", "m2", "m3", "first")
+		pager.has("m1", "m2", "m3", "first")
+		if unread := w.Node("clinic").Status().Mail.Unread; unread != 0 {
+			t.Errorf("%d are not freed", unread)
+		}
+	})
+}
+
 func TestAPersonsMailWaitsUntilSheIsRenewedOrTheNodeIsWhole(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := halfOpenTowns(t, seed)

@@ -56,7 +56,8 @@ export interface Status {
   friends: Link[];
   warnings: { code: string; text: string }[];
   mail: {
-    closed?: { behind: boolean; cloned: boolean; waiting_for: { name: string; silent_s: number }[] };
+    closed?: { behind: boolean; half_open?: boolean; cloned: boolean; waiting_for: { name: string; silent_s: number }[] };
+    held_up?: { from: string; waited_s: number; cause: string }[];
     keepers: string[];
     pending: number;
     unconfirmed: number;
@@ -71,6 +72,7 @@ export interface Me {
   node: string;
   network: string;
   linked: boolean;
+  partial?: boolean;
   person?: { name: string; id: string; unread: number; inbox_used: number; pending: number; unconfirmed: number; oldest_s: number };
 }
 

@@ -33,7 +33,7 @@ func (r *run) offer(ctx context.Context, index int) history.Offer {
 		options := client.SendOptions{Deadline: row.Deadline, Urgent: row.Urgent}
 		accepted, err := b.client.Send(ctx, r.scenario.Nodes[row.To].Name, r.scenario.Body(index), options)
 		if o.Answer = answerOf(err); err == nil {
-			o.ID, o.Copies = history.IDOf(accepted.ID), accepted.Copies
+			o.ID, o.Copies, o.Partial = history.IDOf(accepted.ID), accepted.Copies, accepted.Partial
 		}
 		r.noteSurprise(r.byNode[row.From], err)
 	}

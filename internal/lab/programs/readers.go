@@ -117,7 +117,7 @@ func (p *program) readToTheEnd(n *node.Node, now time.Duration) {
 		for cursor := ""; ; {
 			messages, next, err := p.readers(n).Inbox(now, name, cursor, 1000)
 			r, got := p.page(name, messages)
-			if r.pages, r.ended, cursor = append(r.pages, got), err == nil, next; len(messages) == 0 {
+			if r.pages, r.ended, cursor = append(r.pages, got), err == nil && !p.halfOpen, next; len(messages) == 0 {
 				break
 			}
 		}
@@ -147,7 +147,7 @@ func (p *program) judgeReadings(j *judge) {
 			}
 		}
 		for _, kept := range r.kept {
-			sure := slices.Equal(j.allowed(p.fact(readerFact(identity.Name(name))), sighting{there, kept.at, kept.calls}), []string{there})
+			sure := slices.Equal(j.allowed(p.fact(readerFact(identity.Name(name))), sighting{value: there, at: kept.at, calls: kept.calls}), []string{there})
 			if !sure || !r.ended || !j.judged(kept.at) || removedBetween(kept.calls, len(calls)) {
 				continue
 			}

@@ -12,7 +12,7 @@ import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
 import { refreshInvitations } from "./invitations.js";
 import { showMessages } from "./messages.js";
-import { showNode } from "./node.js";
+import { isClosed, showNode } from "./node.js";
 import { refreshOutbox, showOutbox } from "./outbox.js";
 import { refreshPerson } from "./person.js";
 import { learnRights } from "./rights.js";
@@ -76,9 +76,9 @@ function show() {
 
 /** @param {Status} status */
 async function refreshSection(status) {
-  const { closed } = status.mail;
+  const closed = isClosed(status);
   part("alerts-unknown").hidden = !closed;
-  part("sent-alerts").hidden = !!closed;
+  part("sent-alerts").hidden = closed;
   if (book.loaded && !book.kept) await refreshWelcome(status);
   if (place().tab === "friends") await refreshRoute().catch((error) => update(part("route-note"), explain(error)));
   if (closed) return;

@@ -10,6 +10,8 @@ import { ageOf, span } from "./words.js";
 /** The node may have to go through its whole inbox. */
 const freeSeconds = 60;
 
+const mostHeldUp = 20;
+
 /** @param {string} label */
 const toNode = (label) => make("a", { href: "#/node" }, label);
 
@@ -23,17 +25,25 @@ function worry({ warnings, friends, mail: { closed } }) {
   const texts = warnings.map(({ code, text }) => {
     if (code === "no_link" && friends.length === 0) return "This node has no friends yet. Add one under Friends.";
     if (code !== "catching_up" || awaited.length === 0) return explain(text);
+    if (closed?.half_open) return `New mail flows, but older mail is missing until this node hears from ${awaited.join(", ")}.`;
     return `Mail has stopped: this node's disk is new, old or damaged, and it must first hear from ${awaited.join(", ")}.`;
   });
   if (awaited.length > 0) return [texts.join(" "), toNode("See what you can do")];
   return warnings.some(({ code }) => code.startsWith("inbox_")) ? [texts.join(" "), toNode("Make room")] : [texts.join(" ")];
 }
 
+/**
+ * A half-open node answers about its new mail.
+ * @param {Status} status
+ */
+export const isClosed = ({ mail: { closed } }) => closed !== undefined && !closed.half_open;
+
 /** @param {string} name */
 async function giveUp(name) {
   const cost = [
     `Mail that only ${name} holds is lost for good, unless it comes back.`,
     "Messages that were under way, to or from this node, may end as Unknown, and acknowledged ones may come back.",
+    `A token, forward or person whose removal only ${name} knows of works again.`,
     `${name} stays a friend, and is refilled if it returns.`,
     `While it is away, messages that failed to reach this node stay Not confirmed for their senders, and the next catch-up waits for it again.`,
     "If it is gone for good, also remove it under Friends.",
@@ -49,6 +59,17 @@ function awaitedRow({ name, silent_s }) {
   return make("li", {}, make("span", {}, `${name} has been silent for ${span(silent_s)}.`), action);
 }
 
+/** @param {{ from: string, waited_s: number, cause: string }} sender */
+function heldUpRow({ from, waited_s, cause }) {
+  /** @type {Record<string, string>} */
+  const causes = {
+    unread: "Nothing in reach shows that its earlier mail was read.",
+    under_way: "One of its messages may have arrived just before the disk was lost.",
+    no_claim: "It cannot say what it sent before, since it has lost history too or runs an earlier release.",
+  };
+  return make("li", {}, make("span", {}, `Mail from ${from} has waited for ${span(waited_s)}. ${causes[cause] ?? ""}`));
+}
+
 /** @param {Status} status */
 export function showNode(status) {
   const { name, network, friends, mail } = status;
@@ -58,6 +79,8 @@ export function showNode(status) {
   const awaited = mail.closed?.behind ? mail.closed.waiting_for : [];
   part("awaited").hidden = awaited.length === 0;
   update(part("silent"), ...awaited.map(awaitedRow));
+  part("half-open").hidden = !mail.closed?.half_open;
+  update(part("held-up"), ...(mail.held_up ?? []).slice(0, mostHeldUp).map(heldUpRow));
   const keepers = mail.keepers.join(", ");
   const ofMail = {
     "Waiting to go": count(mail.pending, "message") + (mail.pending > 0 ? `, the oldest for ${ageOf(mail.oldest_s, mail.oldest_is)}` : ""),
@@ -69,7 +92,7 @@ export function showNode(status) {
     Network: network,
     Version: status.version,
     "Running for": span(status.uptime_s),
-    ...(mail.closed ? { Mail: "Not known yet" } : ofMail),
+    ...(isClosed(status) ? { Mail: "Not known yet" } : ofMail),
   });
   update(part("facts"), ...facts.flatMap(([term, fact]) => [make("dt", {}, term), make("dd", {}, fact)]));
 }
@@ -85,6 +108,7 @@ onSubmit("free", async () => {
   /** @type {Status} */
   const { mail } = await call("GET", "status");
   if (mail.unread === 0 && !mail.closed) return "The inbox is emptied.";
+  if (mail.closed?.half_open) return "Nothing can go until this node has caught up, since it may lack some of its readers.";
   const whom = `${book.unread > 0 ? "you to read the first unread message, or for " : ""}a named reader, a forward or a person at this node`;
   return `What could go is gone. The rest waits for ${whom}: ${count(mail.unread, "message")}.`;
 });

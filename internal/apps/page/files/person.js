@@ -10,11 +10,12 @@ let nodeFreesLater = false;
 
 export async function refreshPerson() {
   /** @type {Required<Me>} */
-  const { node, network, linked, person } = await call("GET", "me");
+  const { node, network, linked, person, partial } = await call("GET", "me");
   const address = `${person.name}@${node}`;
   update(part("name"), address);
   update(part("summary"), linked ? "The node is connected" : "The node is cut off, so messages wait");
-  warn("status", person.inbox_used < 1 ? "" : "Your inbox is full, so new messages wait. Read the oldest ones to make room.");
+  const older = partial ? "The node has lost its disk. Your older messages come back once it has heard from its friends." : "";
+  warn("status", person.inbox_used < 1 ? older : "Your inbox is full, so new messages wait. Read the oldest ones to make room.");
   const facts = Object.entries({ "Your address": address, Network: network, "Waiting to go": count(person.pending, "message") });
   update(part("facts"), ...facts.flatMap(([term, fact]) => [make("dt", {}, term), make("dd", {}, fact)]));
   nodeFreesLater &&= book.kept;

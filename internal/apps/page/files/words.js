@@ -99,6 +99,7 @@ export function obstacle(to, waitingFor) {
     room: `The inbox or disk of ${to} is full, or its friends have no room for a copy.`,
     turn: "Earlier messages go first, or it has missed its turn.",
     friends: `${to} has stopped it, but can be sure that it never arrived only once all its own friends are in reach.`,
+    history: `${to} has lost its disk or its history. The message goes once both nodes have heard from their friends, or their owners have given up the silent ones.`,
     copies: "This node's friends have yet to store the result.",
   };
   return reasons[waitingFor ?? ""] ?? "";

@@ -62,6 +62,7 @@ type answer struct {
 	Results []struct {
 		Status, Copies int
 		ID, Error      string
+		Partial        bool
 		RetryAfterS    int `json:"retry_after_s"`
 	}
 	Entries       []struct{ Body []byte }

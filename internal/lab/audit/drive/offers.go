@@ -56,7 +56,7 @@ func (d *driver) offerInBatch(ctx context.Context, n *node, terms string, m mess
 	c := got.asCall()
 	if got.status == http.StatusOK && len(got.Results) == len(b.messages) { // otherwise the judge finds 200 odd
 		r := got.Results[place]
-		c = record.Call{Status: r.Status, ID: r.ID, Copies: r.Copies, Partial: got.Partial, Error: r.Error}
+		c = record.Call{Status: r.Status, ID: r.ID, Copies: r.Copies, Partial: r.Partial, Error: r.Error}
 		if r.RetryAfterS > 0 {
 			c.RetryAfter = strconv.Itoa(r.RetryAfterS)
 		}

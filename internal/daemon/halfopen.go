@@ -1,0 +1,20 @@
+package daemon
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// noteHalfOpen comes at both ends of an event, since the node may open half or become whole during one.
+func (d *daemon) noteHalfOpen() {
+	if d.node != nil && d.node.HalfOpen() {
+		d.halfOpenEvents.Add(1)
+	}
+}
+
+func (d *daemon) HalfOpenEvents() uint64 { return d.halfOpenEvents.Load() }
+
+func (d *daemon) RenewPerson(name identity.Name) error {
+	return d.change(func(now time.Duration, done func(error)) { d.node.People().Renew(now, string(name), done) })
+}
