@@ -77,8 +77,8 @@ type book struct{ desk }
 
 func (d desk) Conversations() api.Book { return book{d} }
 
-// loadPatience is how long a call waits for conversations that are being read or imported.
-const loadPatience = 10 * time.Second
+// loadPatience is how long a call waits for conversations that are being read or imported. The page waits for 15 s.
+const loadPatience = 12 * time.Second
 
 // withBook belongs in an event. It fails unless the desk's book can be used.
 func (d book) withBook(now time.Duration, use func(*conversation.Book)) error {
@@ -95,7 +95,7 @@ func (d book) withBook(now time.Duration, use func(*conversation.Book)) error {
 }
 
 // whileLoading repeats a call that has done only a step of its work, with other events in between. Like an offer, it may also
-// wait a moment for an ordinary start to end.
+// wait for an ordinary start to end.
 func whileLoading[T any](forStart time.Duration, call func() (T, error)) (T, error) {
 	for began := time.Now(); ; runtime.Gosched() {
 		value, err := call()
@@ -112,9 +112,12 @@ func whileLoading[T any](forStart time.Duration, call func() (T, error)) (T, err
 }
 
 func callBook[T any](d book, call func(now time.Duration, b *conversation.Book, done func(T, error))) (T, error) {
-	return whileLoading(3*time.Second, func() (T, error) {
+	began := d.clock.Now()
+	return whileLoading(loadPatience, func() (T, error) {
 		return await(d.daemon, d.ended, func(now time.Duration, done func(T, error)) {
-			if err := d.withBook(now, func(b *conversation.Book) { call(now, b, done) }); err != nil {
+			if (host{d: d.daemon}).RevokedSince(now, began) {
+				done(*new(T), &mail.Closed{Cause: "a token was found to be revoked while the call waited"})
+			} else if err := d.withBook(now, func(b *conversation.Book) { call(now, b, done) }); err != nil {
 				done(*new(T), err)
 			}
 		})

@@ -57,7 +57,7 @@ func TestAPersonsMailMakesNoConvertedLetterRecovered(t *testing.T) {
 	w.offer(shelter, letter)
 	w.offer(clinic, letter)
 	w.Run(patience)
-	w.Do(clinic, func(n *node.Node, now time.Duration) { n.People().Remove(now, ana, nil, func(error) {}) })
+	w.Do(clinic, func(n *node.Node, now time.Duration) { n.People().Remove(now, ana, func(error) {}) })
 	w.read(clinic, format1.Inbox, r, 100)
 	w.expect("what is recovered", r.recovered, nil)
 }

@@ -44,7 +44,7 @@ func TestRefusedLettersOfOnePouchDoNotWaitForEachOther(t *testing.T) {
 	w.Start("home")
 	w.opens("home")
 	w.adds(firstAna, nil)
-	w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, nil, done) })
+	w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, done) })
 	w.adds(secondAna, nil)
 	w.become(resumption, "delivered", w.write(0, "m0")...)
 	w.CutPower("clinic")

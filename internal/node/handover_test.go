@@ -26,7 +26,7 @@ func TestALetterReachesNoWrongHolderOfANameWhateverTheClocksSay(t *testing.T) {
 						id = w.accept(forPerson("ana", "m1", 0)).ID
 					}
 					w.Run(time.Minute)
-					w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, nil, done) })
+					w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, done) })
 					w.adds(secondAna, nil)
 					if w.Run(time.Minute); forSecond {
 						id = w.accept(forPerson("ana", "m1", 0)).ID

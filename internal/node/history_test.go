@@ -15,22 +15,29 @@ import (
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/state"
 )
 
 const manyNotes = 100
 
-func nthNote(key mail.NoteKey) mail.Note {
-	return mail.Note{Key: key, Data: bytes.Repeat([]byte{byte(key + 1)}, 9000), Thread: mail.Thread{With: uint64(key)}}
+// A note here is a row of the kind that has the page's history.
+var noteTable = &state.Table{ID: 200, Class: state.Evictable, Quota: state.Quota{Rows: 10_000, Bytes: 1 << 30, Tombstones: 1000}}
+
+func noteKey(i int) state.Key {
+	return state.Key{Table: noteTable, Name: string([]byte{byte(i >> 8), byte(i)})}
 }
 
-func (w *towns) notes() (notes []mail.Note, err error) {
-	w.Do("home", func(n *node.Node, now time.Duration) {
-		keys, _ := n.NoteKeys(now)
-		notes, err = n.Notes(now, keys)
-	})
+func putNote(i int, value []byte) state.Change {
+	return state.Change{Put: []state.Put{{Key: noteKey(i), Value: value}}}
+}
+
+func nthNote(i int) []byte { return bytes.Repeat([]byte{byte(i + 1)}, 9000) }
+
+func (w *towns) notes() (notes []state.Row, err error) {
+	w.Do("home", func(n *node.Node, now time.Duration) { notes, err = n.Rows(now, state.Key{Table: noteTable}) })
 	for _, note := range notes {
-		if !bytes.Equal(note.Data, nthNote(note.Key).Data) {
-			w.t.Fatalf("note %d has changed", note.Key)
+		if !bytes.Equal(note.Value, nthNote(int(note.Name[1]))) {
+			w.t.Fatalf("note %q has changed", note.Name)
 		}
 	}
 	return notes, err
@@ -46,18 +53,20 @@ func (w *towns) getsNotes(want int) {
 
 func (w *towns) dropsNotesFrom(first int) {
 	w.Do("home", func(n *node.Node, now time.Duration) {
-		keys, _ := n.NoteKeys(now)
-		slices.Sort(keys)
-		n.ChangeNotes(now, keys[first:], nil, func(error) {})
+		var c state.Change
+		for i := first; i < manyNotes; i++ {
+			c.Drop = append(c.Drop, noteKey(i))
+		}
+		n.Commit(now, c, func(error) {})
 	})
 }
 
 // withNotes gives home more of them than its links carry in a minute.
 func withNotes(t *testing.T, friends int) *towns {
 	w := twoTowns(t, 1, friends, 64)
-	for key := range mail.NoteKey(manyNotes) {
+	for key := range manyNotes {
 		w.Do("home", func(n *node.Node, now time.Duration) {
-			n.ChangeNotes(now, nil, []mail.Note{nthNote(key)}, func(error) {})
+			n.Commit(now, putNote(key, nthNote(key)), func(error) {})
 		})
 		w.Run(2 * time.Second)
 	}
@@ -323,10 +332,9 @@ func TestAPassingFaultTakesNoNotesThatAreYetToCome(t *testing.T) {
 }
 
 func TestNotesThatAreErasedAsACatchUpEndsLeaveTheDisk(t *testing.T) {
-	w, last := fetchesItsNotes(t, 1), nthNote(manyNotes - 1).Data[:100]
+	w, last := fetchesItsNotes(t, 1), nthNote(manyNotes - 1)[:100]
 	w.within(5*time.Minute, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
-	w.dropsNotesFrom(manyNotes - 1)
-	w.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+	w.erasesNote(manyNotes - 1)
 	w.getsNotes(manyNotes - 1)
 	w.Run(resumption)
 	for i, end := w.Disk("home").Span(disk.Own); i < end; i++ {
@@ -336,38 +344,46 @@ func TestNotesThatAreErasedAsACatchUpEndsLeaveTheDisk(t *testing.T) {
 	}
 }
 
-func (w *towns) erasesThread(with int) {
+func (w *towns) erasesNote(i int) {
 	w.Do("home", func(n *node.Node, now time.Duration) {
-		n.Purge(now, func(error) {})
-		n.EraseTorn(now, func(thread mail.Thread, _ uint64) bool { return thread.With == uint64(with) })
+		n.Commit(now, state.Change{Delete: []state.Range{state.Only(noteKey(i))}}, func(error) {})
 	})
 }
 
+func (w *towns) hasPartOfNote(i int) bool {
+	_, found := w.held("home", disk.Own, string(nthNote(i)[:100]))
+	return found
+}
+
+// withATornNote has the only friend lose its disk at a moment when one note has come in part, and returns that.
+func withATornNote(t *testing.T) (_ *towns, torn int) {
+	for later := range time.Duration(10) {
+		w := fetchesItsNotes(t, 1)
+		w.Run(later * 400 * ms)
+		w.lose("h1", w.Snapshot, w.Wipe)
+		w.opens("home")
+		fetched, _ := w.notes()
+		for i := range manyNotes {
+			if w.hasPartOfNote(i) && !slices.ContainsFunc(fetched, func(r state.Row) bool { return r.Name == noteKey(i).Name }) && i > 0 {
+				return w, i
+			}
+		}
+	}
+	t.Fatal("no note is torn")
+	return nil, 0
+}
+
 func TestAnErasureTakesThePiecesOfANoteThatWasHalfFetched(t *testing.T) {
-	w := fetchesItsNotes(t, 1)
-	w.lose("h1", w.Wipe)
-	w.opens("home")
-	fetched, _ := w.notes()
-	onDisk := func() bool {
-		_, found := w.held("home", disk.Own, string(nthNote(mail.NoteKey(len(fetched))).Data[:100]))
-		return found
-	}
-	if !onDisk() {
-		t.Fatal("no note is torn")
-	}
-	w.erasesThread(len(fetched))
-	if w.Run(resumption); onDisk() {
+	w, torn := withATornNote(t)
+	w.erasesNote(torn)
+	if w.Run(resumption); w.hasPartOfNote(torn) {
 		t.Error("the disk has it")
 	}
 }
 
 func TestAHalfFetchedNoteOutlastsTheErasureOfAnother(t *testing.T) {
-	w := fetchesItsNotes(t, 1)
-	w.lose("h1", w.Snapshot, w.Wipe)
-	w.opens("home")
-	fetched, _ := w.notes()
-	w.dropsNotesFrom(len(fetched) - 1)
-	w.erasesThread(len(fetched) - 1)
+	w, torn := withATornNote(t)
+	w.erasesNote(torn - 1)
 	w.Run(resumption)
 	w.lose("home")
 	w.Run(resumption)

@@ -120,7 +120,7 @@ func TestMailIsFreedJustWhenAllItsHoldersHaveIt(t *testing.T) {
 				w.lose("clinic", w.Wipe)
 			case step == 12 && l.Name != "":
 				w.Do("clinic", func(n *node.Node, now time.Duration) { l.readers(n).Upgrade(now) })
-				w.changesPeople(func(p mailbox.People, now time.Duration, done func(error)) { p.Remove(now, l.Person, nil, done) })
+				w.changesPeople(func(p mailbox.People, now time.Duration, done func(error)) { p.Remove(now, l.Person, done) })
 				*l = *newLedger(l.Name, mail.Tray(100+turn))
 				w.covered("clinic")
 				w.adds(l.Person, nil)

@@ -16,9 +16,9 @@ import (
 func TestTrimsOfNotesHoldUpNoUrgentMail(t *testing.T) {
 	for _, size := range []int{60_000, 6000, 300} {
 		net := settled(t, 1, cable("clinic", "hub", 10*ms, 10_000), cable("hub", "home", 5*ms, 1000), cable("hub", "caller", 5*ms, 1000))
-		for key := range mail.NoteKey(200_000 / size) {
+		for key := range 200_000 / size {
 			net.Do("clinic", func(n *node.Node, now time.Duration) {
-				n.ChangeNotes(now, nil, []mail.Note{{Key: key, Data: make([]byte, size)}}, func(error) {})
+				n.Commit(now, putNote(key, make([]byte, size)), func(error) {})
 			})
 			net.Run(time.Duration(size) * ms / 100)
 		}
@@ -46,9 +46,9 @@ func TestNotesKeepNoDeliveredMailOnASmallDisk(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	net := settled(t, 1, cable("clinic", "hub", 300*ms, 4000), cable("hub", "home", 5*ms, 10_000))
-	for key := range mail.NoteKey(300) {
+	for key := range 300 {
 		net.Do("clinic", func(n *node.Node, now time.Duration) {
-			n.ChangeNotes(now, nil, []mail.Note{{Key: key, Data: make([]byte, 1000)}}, func(error) {})
+			n.Commit(now, putNote(key, make([]byte, 1000)), func(error) {})
 		})
 		net.Run(100 * ms)
 	}

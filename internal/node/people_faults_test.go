@@ -43,7 +43,7 @@ func TestANameIsGivenAgainOnlyOnceAFriendHasTheRemoval(t *testing.T) {
 		w.adds(firstAna, nil)
 		w.CutPower("c1")
 		w.CutPower("c2")
-		if err := w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, nil, done) }); err != nil {
+		if err := w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.Remove(now, firstAna, done) }); err != nil {
 			t.Fatal(err)
 		}
 		w.adds(secondAna, mail.ErrNotAdded)

@@ -19,7 +19,7 @@ func TestAPurgedLetterWhoseOutcomeIsLostDoesNotFailBeforeItsDeadline(t *testing.
 	w.become(resumption, "delivered", ids...)
 	w.Do("home", func(n *node.Node, now time.Duration) {
 		n.People().Add(now, firstAna, func(error) {})
-		n.People().Remove(now, firstAna, nil, func(error) {})
+		n.People().Remove(now, firstAna, func(error) {})
 	})
 	w.Run(resumption)
 	w.each(w.Kill, "home", "h1", "clinic")

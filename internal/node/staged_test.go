@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/state"
 )
 
 // slowHome has so many links of 10 kbit/s to a quick town, and a photo for far.
@@ -107,12 +108,14 @@ func TestALargeLetterIsRefusedWhileAnotherNeedsTheLinkForLong(t *testing.T) {
 func TestShortMailPassesALargeNote(t *testing.T) {
 	for _, erase := range []bool{false, true} {
 		net, photo := slowHome(t, 1, false)
-		note, result := mail.Note{Key: 1 << 62, Data: photo.Body}, errors.New("no answer")
+		result := errors.New("no answer")
 		net.Do("home", func(n *node.Node, now time.Duration) {
-			n.ChangeNotes(now, nil, []mail.Note{note}, func(err error) { result = err })
+			n.Commit(now, putNote(0, photo.Body), func(err error) { result = err })
 		})
 		if deliver(t, net, "hub", "home", 15*time.Second); erase {
-			net.Do("home", func(n *node.Node, now time.Duration) { n.Purge(now, func(error) {}) })
+			net.Do("home", func(n *node.Node, now time.Duration) {
+				n.Commit(now, state.Change{Delete: []state.Range{state.Only(noteKey(0))}}, func(error) {})
+			})
 		}
 		net.Run(90 * time.Second)
 		net.Kill("home")
@@ -120,8 +123,8 @@ func TestShortMailPassesALargeNote(t *testing.T) {
 		net.Start("home")
 		net.Run(5 * time.Minute)
 		net.Do("home", func(n *node.Node, now time.Duration) {
-			notes, err := n.Notes(now, []mail.NoteKey{note.Key})
-			if kept := len(notes) == 1 && bytes.Equal(notes[0].Data, note.Data); err != nil || kept == erase || (result == nil) == erase {
+			note, _, err := n.Row(now, noteKey(0))
+			if kept := bytes.Equal(note.Value, photo.Body); err != nil || kept == erase || (result == nil) == erase {
 				t.Errorf("erased: %v; kept: %v; %v; its call got %v", erase, kept, err, result)
 			}
 		})
@@ -131,9 +134,9 @@ func TestShortMailPassesALargeNote(t *testing.T) {
 func TestShortMailPassesTwoLargeNotes(t *testing.T) {
 	net, photo := slowHome(t, 1, false)
 	var results []error
-	for key := range mail.NoteKey(2) {
+	for key := range 2 {
 		net.Do("home", func(n *node.Node, now time.Duration) {
-			n.ChangeNotes(now, nil, []mail.Note{{Key: 1<<62 + key, Data: photo.Body}}, func(err error) { results = append(results, err) })
+			n.Commit(now, putNote(key, photo.Body), func(err error) { results = append(results, err) })
 		})
 	}
 	for range 16 {

@@ -152,7 +152,7 @@ func TestARemovalOnAnImageCoversTheRestOfTheImagesBoot(t *testing.T) {
 		w.IgnoreOutcomes("clinic")
 		w.lose("clinic", w.RollbackImage)
 		w.lose("clinic")
-		w.finish(func(n *node.Node, now time.Duration, done func(error)) { n.People().Remove(now, ana, nil, done) })
+		w.finish(func(n *node.Node, now time.Duration, done func(error)) { n.People().Remove(now, ana, done) })
 		w.lose("clinic")
 		w.Restore("clinic", "c1")
 		for range 2 {

@@ -112,6 +112,7 @@ func TestMemoryIsNotUnderstated(t *testing.T) {
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
+		runtime.GC() // for what pools and finalizers held
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}

@@ -35,7 +35,7 @@ func (p *program) removePerson(n *node.Node, now time.Duration) {
 	} else if err == nil {
 		name, tray := p.change(nameFact(person.Name), absent), p.change(trayFact(person.Tray), absent)
 		readers.Of(n).Upgrade(now)
-		n.People().Remove(now, person, nil, func(err error) { name(err); tray(err) })
+		n.People().Remove(now, person, func(err error) { name(err); tray(err) })
 	}
 }
 

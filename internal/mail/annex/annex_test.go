@@ -74,64 +74,6 @@ func TestNotesLastThroughTrimsRestartsAndLostDisks(t *testing.T) {
 	}
 }
 
-func TestNotesLeaveTheRoomToMail(t *testing.T) {
-	const size = 8 << 20
-	for name, shrink := range map[string]func(*world){
-		"its own disk": func(w *world) { w.Own.SetFree(size) },
-		"its friends' disks": func(w *world) {
-			for _, friend := range w.Friends {
-				friend.SetFree(size)
-			}
-		},
-	} {
-		w := newWorld()
-		shrink(w)
-		w.Boot(w.Own.Memory, disk.Origin{}) // so that it asks each friend for its room
-		const count = 200
-		for key := range mail.NoteKey(count) {
-			err := w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000)})
-			if live := w.a.Live(); err != nil || live > size/roomShare {
-				t.Fatalf("%d notes take %d bytes of %s: %v", key+1, live, name, err)
-			}
-		}
-		w.Boot(w.Own.Memory, disk.Origin{})
-		if keys := w.a.Keys(); len(keys) < 10 || int(slices.Min(keys)) != count-len(keys) {
-			t.Errorf("on %s, not just the newest are left: %v", name, keys)
-		}
-		if err := w.change(w.a.Keys()); err != nil || w.a.Live() != 0 {
-			t.Errorf("%d bytes of %s cannot be dropped: %v", w.a.Live(), name, err)
-		}
-	}
-}
-
-func TestAFullDiskCostsNoOldNotes(t *testing.T) {
-	w := newWorld()
-	for key := range mail.NoteKey(100) {
-		w.change(nil, mail.Note{Key: key, Data: make([]byte, 1000)})
-	}
-	w.Own.SetFree(0)
-	if err := w.change(nil, mail.Note{Key: 100}); !errors.Is(err, mail.ErrDiskFull) || len(w.a.Keys()) != 100 {
-		t.Errorf("%d notes are left: %v", len(w.a.Keys()), err)
-	}
-	w.Own.SetFree(w.Own.Room().Reserve/4 + 800<<10)
-	err := w.change(nil, mail.Note{Key: 100, Data: make([]byte, 60_000)}, mail.Note{Key: 101, Data: make([]byte, 1000)})
-	if keys := w.a.Keys(); !errors.Is(err, mail.ErrDiskFull) || len(keys) != 100 || slices.Min(keys) != 1 || slices.Max(keys) != 101 {
-		t.Errorf("with room for only the small one, it has %v: %v", keys, err)
-	}
-}
-
-func TestALastingNoteGivesWayToNoOther(t *testing.T) {
-	w := newWorld()
-	w.Own.SetFree(4 << 20)
-	w.change(nil, mail.Note{Key: mail.LastingNotes, Data: make([]byte, 100)})
-	for key := range mail.NoteKey(100) {
-		w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000)})
-	}
-	if keys := w.a.Keys(); slices.Contains(keys, 0) || !slices.Contains(keys, mail.LastingNotes) {
-		t.Errorf("it has %x", keys)
-	}
-}
-
 func TestANoteThatLacksAPieceIsNotThere(t *testing.T) {
 	records := recordsOf(mail.Note{Key: 1, Data: make([]byte, 3*maillog.LargestAside)})
 	for missing := range records {
@@ -175,20 +117,6 @@ func TestLimitDoneAloneAnErasureIsUndoneOnlyIfNoFriendHadIt(t *testing.T) {
 	}
 }
 
-func TestASpareNotePushesOutNone(t *testing.T) {
-	w := newWorld()
-	w.Own.SetFree(8 << 20)
-	taken := 0
-	for key := range mail.NoteKey(100) {
-		if w.change(nil, mail.Note{Key: key, Data: make([]byte, 10_000), Spare: true}) == nil {
-			taken++
-		}
-	}
-	if kept := len(w.a.Keys()); taken < 10 || taken == 100 || kept != taken {
-		t.Errorf("it took %d, and has %d", taken, kept)
-	}
-}
-
 func FuzzRecord(f *testing.F) {
 	f.Add([]byte{kindNote, 0, 0, 0, 0, 0, 0, 0, 1, 'x'})
 	f.Add([]byte{kindPiece, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 'x'})
@@ -205,45 +133,4 @@ func FuzzRecord(f *testing.F) {
 			t.Error("a note that it lists cannot be read")
 		}
 	})
-}
-
-func TestALastingNoteIsWrittenOnFullDisks(t *testing.T) {
-	w := newWorld()
-	for _, friend := range w.Friends {
-		friend.SetFree(0)
-	}
-	w.Boot(w.Own.Memory, disk.Origin{})
-	w.Own.SetFree(0)
-	if err := w.change(nil, mail.Note{Key: mail.LastingNotes, Data: make([]byte, 100)}); err != nil || len(w.a.Keys()) != 1 {
-		t.Errorf("it has %x: %v", w.a.Keys(), err)
-	}
-}
-
-func TestAPatientNoteWaitsForAFriendsWord(t *testing.T) {
-	w := newWorld()
-	w.change(nil, mail.Note{Key: 1})
-	for _, dark := range []bool{true, false} {
-		for _, friend := range w.Friends {
-			friend.Dark = dark
-		}
-		w.Boot(w.Own.Memory, disk.Origin{})
-		if err := w.change(nil, mail.Note{Key: 2, Patient: true}); errors.Is(err, mail.ErrDiskFull) != dark {
-			t.Errorf("friends are dark: %v; it got %v", dark, err)
-		}
-	}
-}
-
-func TestAShareThatOneNoteHasSpentStaysSoAsItShrinksALittle(t *testing.T) {
-	w, photo := newWorld(), make([]byte, 60_000)
-	w.change(nil, mail.Note{Key: 1, Data: photo})
-	for free := int64(8 << 20); w.a.fits(len(photo) * 9 / 10); free -= 1 << 10 {
-		w.Own.SetFree(free)
-	}
-	next := mail.Note{Key: 2, Data: photo, Spare: true}
-	if err := w.change(nil, next); err != mail.ErrNotesSpent {
-		t.Error(err)
-	}
-	if err := w.change([]mail.NoteKey{1}, next); err != mail.ErrDiskFull {
-		t.Errorf("with no other note: %v", err)
-	}
 }

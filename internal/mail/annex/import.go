@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,14 +44,17 @@ func (a *Annex) HandOver(to *state.Store) {
 }
 
 func (a *Annex) handOver(to *state.Store, class mail.NoteKey, convert func(mail.Note) row) {
-	for _, key := range a.PinnedKeys(class) {
-		notes, ok := a.Pinned(key)
-		if !ok {
-			to.Fail()
-			return
+	for _, key := range slices.Sorted(maps.Keys(a.notes)) {
+		if key.Class() != class {
+			continue
 		}
-		for i, p := range a.notes[key] {
-			r := convert(notes[i])
+		for _, p := range a.notes[key] { // after a fork there are several
+			data, ok := a.read(p)
+			if !ok {
+				to.Fail()
+				return
+			}
+			r := convert(mail.Note{Key: key, Data: data})
 			to.Inherit(p.mark, p.home, r.owner, r.table, r.name, r.value)
 		}
 		a.remove(key)

@@ -12,10 +12,9 @@ import (
 
 // A trim takes the oldest records first, so a note has left the log before the record that dropped it does.
 const (
-	kindNote     = maillog.AsideKind + iota // its key 8, and its data
-	kindDropped                             // the keys of earlier notes, 8 each
-	kindOldPiece                            // up to 0c78beb7: a kindPiece with no thread
-	kindPiece                               // a long note's key 8, the piece's index 1, the last index 1, its thread's tray 8 and hash 8, and its data
+	kindNote    = maillog.AsideKind + iota // its key 8, and its data
+	kindDropped                            // the keys of earlier notes, 8 each
+	kindPiece                              // a long note's key 8, the piece's index 1, the last index 1, and its data
 )
 
 // A piece is one record of a note.
@@ -23,7 +22,6 @@ type piece struct {
 	key         mail.NoteKey
 	mark        mark.Mark
 	home        maillog.Home
-	thread      *mail.Thread // of a kindPiece
 	size        int32
 	index, last uint8
 }
@@ -35,23 +33,19 @@ func recordsOf(n mail.Note) (records [][]byte) {
 		return [][]byte{append(begin(kindNote), n.Data...)}
 	}
 	for i, part := range parts {
-		head := binary.BigEndian.AppendUint64(append(begin(kindPiece), byte(i), byte(len(parts)-1)), uint64(n.Thread.Tray))
-		records = append(records, append(binary.BigEndian.AppendUint64(head, n.Thread.With), part...))
+		records = append(records, append(append(begin(kindPiece), byte(i), byte(len(parts)-1)), part...))
 	}
 	return records
 }
 
 func parsePiece(record maillog.Record) (p piece, data []byte, ok bool) {
-	if len(record.Data) == 0 || record.Data[0] != kindNote && record.Data[0] != kindOldPiece && record.Data[0] != kindPiece {
+	if len(record.Data) == 0 || record.Data[0] != kindNote && record.Data[0] != kindPiece {
 		return p, nil, false
 	}
 	r := wire.NewReader(record.Data[1:])
 	p = piece{key: mail.NoteKey(r.Uint64()), mark: record.Mark, home: record.Home, size: int32(len(record.Data) + maillog.RecordOverhead)}
 	if record.Data[0] != kindNote {
 		p.index, p.last = r.Byte(), r.Byte()
-	}
-	if record.Data[0] == kindPiece {
-		p.thread = &mail.Thread{Tray: mail.Tray(r.Uint64()), With: r.Uint64()}
 	}
 	data = r.Rest()
 	return p, data, r.Err() == nil

@@ -6,7 +6,6 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/inbox"
-	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -18,32 +17,12 @@ func (b *Box) NoteKeys(now time.Duration) ([]mail.NoteKey, error) {
 	return b.annex.Keys(), nil
 }
 
-// Notes returns those with these keys, oldest first.
+// Notes returns those with these keys.
 func (b *Box) Notes(now time.Duration, keys []mail.NoteKey) ([]mail.Note, error) {
 	if b.wake(); b.annex == nil {
 		return nil, b.log.Closed(now)
 	}
 	return b.annex.Read(keys), nil
-}
-
-// PinnedKeys returns those of a class that is [mail.NoteKey.Pinned]. NoteKeys leaves those out. A closed box has none.
-func (b *Box) PinnedKeys(class mail.NoteKey) []mail.NoteKey {
-	if b.annex == nil {
-		return nil
-	}
-	return b.annex.PinnedKeys(class)
-}
-
-// PinnedNotes returns those with such keys. After a fork several may have one key, the newest first.
-func (b *Box) PinnedNotes(now time.Duration, keys ...mail.NoteKey) ([]mail.Note, error) {
-	if b.annex == nil {
-		return nil, b.log.Closed(now)
-	}
-	if notes, ok := b.annex.Pinned(keys...); ok {
-		return notes, nil
-	}
-	b.wake()
-	return nil, maillog.ErrUnsure // the store has broken, and the node is about to start again
 }
 
 // ChangeNotes drops some and adds others. It calls done exactly once, perhaps before it returns.
@@ -62,18 +41,6 @@ func (b *Box) Purge(now time.Duration, done func(error)) {
 		done(b.log.Closed(now))
 	} else {
 		b.annex.Purge(now, done)
-	}
-}
-
-// EraseTorn takes the pieces of half-fetched notes off the disk, if an erasure covers their thread and the term in which they
-// were written. It may do nothing, so call it again after each opening.
-func (b *Box) EraseTorn(now time.Duration, erased func(_ mail.Thread, term uint64) bool) {
-	if b.wake(); b.annex == nil || b.log.Failing() {
-		return
-	}
-	if b.annex.DropTorn(now, func(thread mail.Thread, term mark.Term) bool { return erased(thread, uint64(term)) }) {
-		b.log.Join() // so that no crash keeps the drop without it
-		b.log.Purge(now)
 	}
 }
 

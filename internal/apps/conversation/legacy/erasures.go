@@ -33,6 +33,10 @@ type strand struct {
 
 const everyone = hash(0)
 
+// ofTerms stands for the run in an extent whose numbers are terms. With that, an erasure of 0c78beb7 took the notes of earlier
+// terms that a friend had yet to bring.
+const ofTerms = 0
+
 func nameHash(with string) hash { return hashOf(with, "") }
 
 // An extent is a span of a strand.
@@ -73,11 +77,18 @@ func (e *erasures) add(key mail.NoteKey, data []byte, at mark.Mark) {
 
 // anySpan reports whether some span that was erased of a line's run and conversation is such.
 func (e *erasures) anySpan(l *line, such func(span) bool) bool {
-	return l.Run != 0 && (slices.ContainsFunc(e.spans[strand{l.Run, everyone}], such) || slices.ContainsFunc(e.spans[strand{l.Run, nameHash(l.With)}], such))
+	return l.Run != ofTerms && e.anyOfRun(l.Run, l.With, such)
+}
+
+func (e *erasures) anyOfRun(run uint64, with string, such func(span) bool) bool {
+	return slices.ContainsFunc(e.spans[strand{run, everyone}], such) || slices.ContainsFunc(e.spans[strand{run, nameHash(with)}], such)
 }
 
 // has reports whether an erasure names a message.
 func (e *erasures) has(l *line) bool {
+	if l.fromNote && e.anyOfRun(ofTerms, l.With, func(s span) bool { return s.includes(span{l.NotedIn, l.NotedIn}) }) {
+		return true
+	}
 	return e.anySpan(l, func(s span) bool { return s.includes(span{l.Number, l.Number}) }) || len(e.messages) > 0 && e.messages[l.erasedAs()]
 }
 
@@ -89,7 +100,7 @@ func (e *erasures) has(l *line) bool {
 func (e *erasures) missed(f, other *file, termOf func(run uint64) (mark.Term, bool)) func(index int, l *line) bool {
 	latest := map[hash]mark.Mark{} // of the erasures that were not made in f, by name
 	for _, one := range e.all {
-		if slices.ContainsFunc(one.extents, func(x extent) bool { return f.neverHad(x, other, termOf) }) {
+		if slices.ContainsFunc(one.extents, func(x extent) bool { return x.run != ofTerms && f.neverHad(x, other, termOf) }) {
 			for _, x := range one.extents {
 				latest[x.with] = mark.Max(latest[x.with], one.at)
 			}

@@ -300,6 +300,17 @@ func TestNotesThatTurnUpAfterAnErasureStayErased(t *testing.T) {
 	}
 }
 
+func TestAnErasureOf0c78beb7TakesTheNotesOfEarlierTerms(t *testing.T) {
+	w := newTown(t)
+	earlier, later := sent("earlier", 1), sent("later", 2)
+	earlier.NotedIn, later.NotedIn = 5, 6
+	w.noteLines(earlier, later, outcome(later))
+	w.noteErasure(nameHash("clinic"), &line{Run: ofTerms, Number: 5})
+	check(t, w.boot())
+	check(t, w.use((*conversation.Book).Begin))
+	w.shows("later delivered")
+}
+
 func TestAnErasureInTheStandInTakesWhatOnlyTheDiskHad(t *testing.T) {
 	w := newTown(t)
 	lines := w.get("read", "unread", "since")

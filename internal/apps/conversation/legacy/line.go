@@ -34,8 +34,9 @@ type line struct {
 	Removed   []hash          `json:"removed"`   // those that went while the inbox may have had them past the cursor
 	Spans     map[uint64]span `json:"spans"`     // how far each run's messages have been in the file
 	Inherited *inheritance    `json:"inherited"` // only 0c78beb7 wrote it
+	NotedIn   uint64          `json:"noted_in"`  // the term in which a note was made; likewise
 
-	damaged bool
+	fromNote, damaged bool
 }
 
 // An inheritance is the history that a book had besides the budget.
@@ -81,6 +82,6 @@ func decode(text []byte) *line {
 func lineOfNote(data []byte) *line {
 	end := bytes.IndexByte(data, '\n') + 1
 	l := decode(data[:end])
-	l.Body, l.Shown = data[end:], true
+	l.Body, l.fromNote, l.Shown = data[end:], true, true
 	return l
 }
