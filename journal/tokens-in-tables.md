@@ -50,3 +50,17 @@ A talk is a row. It is written in one change with the letters that it frees, and
 ## What the tests found
 
 The status at first acted on the log's revocations, like other calls. On a restored node that ended the boot within the call, and two fault scripts got no answer.
+
+In three runs of ten, `--aim apps` has each node add and revoke passes, put old folders back, and invite its neighbours. These faults were planted, with those calls in every run (simulated):
+
+| Fault | Seeds that failed |
+|---|---|
+| A revocation is not logged | 24 of 100 |
+| A label's older token stays in force | 0 of 100 while old folders came only with real starts, and 54 of 60 since |
+| The merge of talks takes the older | 1 of 400 |
+| It takes the newer | 0 of 100 |
+| No pass is dormant while half open | 0 of 100 |
+
+So the search seldom draws a talk that is written on both sides of a fork, or a revocation that only a dark friend has. The packages' own tests play those.
+
+The move saved no lines. The recovery code that went was about as long as the importers, the half-open rule and the hand-over of edits that came. Most of what is left is the three letters' protocol, and the rules for old folders.
