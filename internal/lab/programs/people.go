@@ -20,6 +20,13 @@ func trayFact(tray mail.Tray) string { return fmt.Sprintf("anything of %x", tray
 
 func (p *program) addPerson(n *node.Node, now time.Duration) {
 	person := mail.Person{Name: draw.OneOf(p.dice, personNames...), Tray: mail.Tray(0x100 + len(p.trays))}
+	for _, dormant := range n.People().Dormant() {
+		if dormant.Name == person.Name {
+			p.mayHave(dormant.Tray)
+			n.People().Renew(now, dormant.Name, p.change(nameFact(dormant.Name), fmt.Sprintf("%x", dormant.Tray)))
+			return
+		}
+	}
 	p.trays = append(p.trays, person.Tray)
 	p.mayHave(person.Tray)
 	n.People().Add(now, person, p.change(nameFact(person.Name), fmt.Sprintf("%x", person.Tray), mail.ErrNotAdded))
@@ -30,8 +37,8 @@ func (p *program) mayHave(tray mail.Tray) { p.change(trayFact(tray), there) }
 
 func (p *program) removePerson(n *node.Node, now time.Duration) {
 	who := draw.OneOf(p.dice, personNames...)
-	if person, err := n.People().Find(now, who); errors.Is(err, mail.ErrNoSuchPerson) {
-		n.People().RemoveAbsent(now, who, confirmedBy(err, p.change(nameFact(who), absent)))
+	if person, err := n.People().Find(now, who); errors.Is(err, mail.ErrNoSuchPerson) || err != nil && p.halfOpen {
+		n.People().RemoveAbsent(now, who, confirmedBy(mail.ErrNoSuchPerson, p.change(nameFact(who), absent)))
 	} else if err == nil {
 		name, tray := p.change(nameFact(person.Name), absent), p.change(trayFact(person.Tray), absent)
 		readers.Of(n).Upgrade(now)
