@@ -5,14 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 // floodedClinic has the clinic read m1 and m2, and then lose its disk while c3 is off.
 func floodedClinic(t *testing.T, seed uint64) *towns {
-	w := twoTownsWith(t, sim.Options{Seed: seed, HalfOpen: true}, 3, 10_000)
+	w := twoTowns(t, seed, 3, 10_000)
 	w.become(resumption, "delivered", w.write(0, "m1", "m2")...)
 	w.reads(resumption, "m1", "m2")
 	w.Kill("c3")
@@ -75,4 +76,102 @@ func TestAHalfOpenNodeKeepsItsMailThroughARestartAndASecondLoss(t *testing.T) {
 		w.become(resumption, "delivered", w.write(0, "m5")...)
 		w.reads(resumption, labels("m", 1, 5)...)
 	})
+}
+
+// c3 has a Safe mark that no other friend has, so the first half-open term cannot take its place there.
+func TestAHalfOpenNodeTakesOnAFriendThatComesBackWhileAnotherStaysDark(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 3, 10_000)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.reads(resumption, "m1")
+		w.lose("c3", w.Wipe)
+		w.covered("clinic")
+		w.each(w.Kill, "c2", "c3")
+		w.restart("clinic", w.Wipe)
+		w.opensHalf("clinic")
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.Kill("c1")
+		w.Start("c3")
+		w.become(resumption, "delivered", w.write(0, "m3")...)
+		w.restart("clinic", w.Wipe)
+		w.each(w.Start, "c1", "c2")
+		w.opens("clinic")
+		w.reads(resumption, "m1", "m2", "m3")
+	})
+}
+
+func TestAnImageOfAHalfOpenNodeLosesNothingOfItsLaterMail(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := floodedClinic(t, seed)
+		w.become(resumption, "delivered", w.write(0, "m3")...)
+		w.Snapshot("clinic")
+		w.become(resumption, "delivered", w.write(0, "m4")...)
+		w.restart("clinic", w.RollbackImage)
+		later := w.write(0, "m5")
+		w.Run(resumption)
+		w.Start("c3")
+		w.become(resumption, "delivered", later...)
+		w.reads(resumption, labels("m", 1, 5)...)
+	})
+}
+
+// Each replacement meets only a friend that the other has not, and the second has a clock that is a day behind.
+func TestTwoHalfOpenErasThatKnowNothingOfEachOtherAreBothKept(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 2, 10_000)
+		w.Kill("c2")
+		w.restart("clinic", w.Wipe)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.Kill("c1")
+		w.restart("clinic", w.Wipe, func(name identity.Name) { w.StepClock(name, -24*time.Hour); w.Start("c2") })
+		w.opensHalf("clinic")
+		w.replies("r1", "r1")
+		later := w.write(0, "m2")
+		w.Run(resumption)
+		w.Start("c1")
+		w.become(resumption, "delivered", later...)
+		w.replies("r2", "r1", "r2")
+		w.reads(resumption, "m1", "m2")
+	})
+}
+
+func TestNewMailPassesAWaitForFormerFriends(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 2, 10_000)
+		w.Kill("c2")
+		w.Run(resumption)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.reads(resumption, "m1")
+		w.Kill("clinic")
+		w.Remove("c1", "clinic")
+		w.Run(resumption)
+		w.restart("c2", w.Wipe)
+		w.RestoreBackup("clinic")
+		w.Start("clinic")
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.replies("r1", "r1")
+		w.reads(resumption, "m1", "m2")
+		w.waitsFor("clinic", "c1")
+	})
+}
+
+func TestAHalfOpenNodeFreesTheSpaceOfReadMail(t *testing.T) {
+	knownissue.Expect(t, "A half-open node frees no space")
+	w := floodedClinic(t, 1)
+	w.churn(20)
+	if size, _ := w.held("clinic", disk.Own, ""); size > 10*mail.MaxBody {
+		t.Errorf("its log has %d bytes", size)
+	}
+}
+
+func TestANodeWhoseDiskFailsTellsNoSenderOfAHalfOpenEra(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.Kill("c3")
+	w.restart("clinic", w.Wipe)
+	w.Run(time.Second)
+	w.SetDiskFailing("clinic", true)
+	sent := w.write(0, "m1")
+	w.Run(resumption)
+	w.restart("clinic", func(name identity.Name) { w.SetDiskFailing(name, false); w.Start("c3") })
+	w.become(resumption, "delivered", sent...)
 }

@@ -62,7 +62,7 @@ func (f *follower) has(want ...string) {
 }
 
 func halfOpenTowns(t *testing.T, seed uint64) *towns {
-	return twoTownsWith(t, sim.Options{Seed: seed, HalfOpen: true}, 3, 10_000)
+	return twoTowns(t, seed, 3, 10_000)
 }
 
 func (w *towns) drownClinic(dark ...string) {

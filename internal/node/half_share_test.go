@@ -140,7 +140,7 @@ func flooded(b *testing.B, seed uint64) (s *scenario.Scenario, back map[int]time
 
 func measureFlood(b *testing.B, seed uint64, h habit) {
 	s, back := flooded(b, seed)
-	net, err := sim.FromScenario(s, sim.Options{Seed: seed, Workers: 1, HalfOpen: true, Repeats: true})
+	net, err := sim.FromScenario(s, sim.Options{Seed: seed, Workers: 1, Repeats: true})
 	if err != nil {
 		b.Fatal(err)
 	}

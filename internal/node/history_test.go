@@ -34,7 +34,11 @@ func putNote(i int, value []byte) state.Change {
 func nthNote(i int) []byte { return bytes.Repeat([]byte{byte(i + 1)}, 9000) }
 
 func (w *towns) notes() (notes []state.Row, err error) {
-	w.Do("home", func(n *node.Node, now time.Duration) { notes, err = n.Rows(now, state.Key{Table: noteTable}) })
+	w.Do("home", func(n *node.Node, now time.Duration) {
+		if err = n.Whole(now); err == nil {
+			notes, err = n.Rows(now, state.Key{Table: noteTable})
+		}
+	})
 	for _, note := range notes {
 		if !bytes.Equal(note.Value, nthNote(int(note.Name[1]))) {
 			w.t.Fatalf("note %q has changed", note.Name)
@@ -82,10 +86,9 @@ func fetchesItsNotes(t *testing.T, friends int) *towns {
 }
 
 func TestNotesHoldUpNoCatchUp(t *testing.T) {
-	knownissue.Expect(t, "The page's history and carried mail slow a catch-up")
 	w := withNotes(t, 2)
 	w.restart("home", w.Wipe)
-	w.within(resumption/2, "home to open", func() bool { return w.Node("home").Status().Mail.CaughtUp })
+	w.within(resumption/2, "home to open", w.Node("home").HalfOpen)
 	w.Run(10 * time.Second)
 	w.become(resumption/3, "delivered", w.write(0, "m1")...)
 }
@@ -158,9 +161,9 @@ func fetchesItsPouch(t *testing.T) (*towns, []string) {
 }
 
 func TestPouchesHoldUpNoCatchUp(t *testing.T) {
-	knownissue.Expect(t, "The page's history and carried mail slow a catch-up")
 	w, _ := fetchesItsPouch(t)
-	w.opens("h1")
+	answer := w.Send("c1", labelled("h1", "help", 0))
+	w.within(resumption, "h1 to read new mail", func() bool { return answer.Done && len(w.Inbox("h1")) == 1 })
 }
 
 func TestACourierFetchesItsPouchOverSlowLinks(t *testing.T) {
@@ -266,7 +269,7 @@ func (w *towns) takesMoreThanFits() {
 }
 
 func TestFreedMailHoldsUpNoCatchUp(t *testing.T) {
-	knownissue.Expect(t, "Freed mail can slow a catch-up")
+	knownissue.Expect(t, "Earlier mail can take minutes to come back")
 	w := twoTowns(t, 1, 1, 10_000)
 	w.flood(4000, func(i int) mail.Offer { return labelled("clinic", fmt.Sprint("m", i), 0) })
 	w.covered("home")

@@ -14,7 +14,7 @@ var passes = &Table{ID: 5, Class: Reserved, Quota: plenty, Bias: DeleteWins, NoT
 // drown starts the node on an empty disk while its friend 2 is dark.
 func (w *world) drown() {
 	w.Helper()
-	w.HalfOpen, w.Friends[2].Dark = true, true
+	w.Friends[2].Dark = true
 	w.Boot(&disk.Memory{}, disk.Origin{})
 	if w.Wait(12 * time.Second); !errors.Is(w.s.Whole(w.Now), mail.ErrCatchingUp) {
 		w.Fatal("the store is not half open")

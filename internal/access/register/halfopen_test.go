@@ -13,7 +13,7 @@ import (
 func (p *process) restart(f Folder, lost bool) *process {
 	memory, origin := p.world.Own.Memory, disk.Origin{}
 	if lost {
-		memory, origin.Suspect, p.world.HalfOpen, p.world.Friends[2].Dark = &disk.Memory{}, "its disk is empty", true, true
+		memory, origin.Suspect, p.world.Friends[2].Dark = &disk.Memory{}, "its disk is empty", true
 	}
 	p.world.Boot(memory, origin)
 	if p.world.Wait(15 * time.Second); p.world.Log.HalfOpen() != p.world.Friends[2].Dark {

@@ -266,7 +266,7 @@ func TestOpenMessagesAreBoundedButNoRepeatIsRefused(t *testing.T) {
 }
 
 func TestAHalfOpenNodeShowsNewMailAndThenMergesTheOld(t *testing.T) {
-	w := newTown(t, sim.Options{Check: true, HalfOpen: true}, clinic, farm)
+	w := newTown(t, sim.Options{Check: true}, clinic, farm)
 	w.getRead("old")
 	w.until("the copies", w.covered)
 	w.Kill(farm)

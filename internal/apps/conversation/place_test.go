@@ -7,7 +7,7 @@ import (
 )
 
 func TestThePageAloneLetsAHalfOpenNodeTakeMail(t *testing.T) {
-	w := newTown(t, sim.Options{Check: true, HalfOpen: true}, clinic, farm)
+	w := newTown(t, sim.Options{Check: true}, clinic, farm)
 	w.markRead(clinic, w.get("opened")...)
 	w.get("unopened")
 	w.shows("opened unopened*")

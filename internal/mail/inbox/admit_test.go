@@ -24,7 +24,6 @@ func (s *script) readsAndAcks(want string) {
 func (s *script) drown() {
 	s.Helper()
 	s.dark("c")
-	s.HalfOpen = true
 	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
 	if s.Wait(12 * time.Second); !s.Log.HalfOpen() {
 		s.Fatal("it is not half open")

@@ -33,9 +33,6 @@ type World struct {
 	Own     *Node
 	Friends [3]*Node
 
-	// HalfOpen is that of [maillog.Config], from the next boot on.
-	HalfOpen bool
-
 	newUser  func() User
 	user     User
 	openings int
@@ -90,7 +87,7 @@ func New(newUser func(w *World) User) *World {
 // Boot starts the log's node on that disk, and runs until the log is open or waits for a friend.
 func (w *World) Boot(m *disk.Memory, origin disk.Origin) {
 	w.Own.Memory, w.user, w.openings, w.boots = m, nil, 0, w.boots+1
-	config := maillog.Config{Keys: Self.Keys, Random: identity.Seed{w.boots}, Origin: origin, HalfOpen: w.HalfOpen}
+	config := maillog.Config{Keys: Self.Keys, Random: identity.Seed{w.boots}, Origin: origin}
 	for _, n := range w.Friends {
 		config.Friends = append(config.Friends, n.name)
 	}

@@ -93,7 +93,7 @@ func TestAGiveUpOutlastsARestartWhileTheDiskIsAbsent(t *testing.T) {
 		}
 		s.Wait(time.Second)
 		s.Boot(s.Own.Memory, disk.Origin{Suspect: "it is older than the mark", Resumed: sameAbsence}) // the disk has been given up too
-		if s.Wait(time.Minute); s.Log.Open() != sameAbsence {
+		if s.Wait(time.Minute); (s.Log.Open() && !s.Log.HalfOpen()) != sameAbsence {
 			t.Errorf("if it is the same absence is %v: %v", sameAbsence, s.Log.Closed(s.Now))
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func (s *script) drown() {
 	s.Helper()
 	s.Wait(time.Second)
-	s.HalfOpen, s.Friends[2].Dark, s.requests = true, true, nil
+	s.Friends[2].Dark, s.requests = true, nil
 	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
 	if s.Wait(12 * time.Second); !s.Log.HalfOpen() {
 		s.Fatal("it is not half open")

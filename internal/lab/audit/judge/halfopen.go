@@ -11,9 +11,6 @@ import (
 // A node is half open after a loss, while it has one friend in reach and waits for others. It then owes the mail that
 // provably does not depend on its past.
 
-// demandsHalfOpen is false until nodes open half by default.
-var demandsHalfOpen = false
-
 // abandonAfter is how long a letter waits behind one that was under way at its destination's loss.
 const abandonAfter = 10 * time.Second
 
@@ -22,7 +19,7 @@ func (j *judge) flows(f *fate, offered, from record.Time) bool {
 	if j.owed(f.From, f.To, from) {
 		return true
 	}
-	if !demandsHalfOpen || f.From == f.To || !j.joined(f.From, f.To, from) {
+	if f.From == f.To || !j.joined(f.From, f.To, from) {
 		return false
 	}
 	if _, works := j.worksHalfOpen(f.From, f.To, offered, from); works {

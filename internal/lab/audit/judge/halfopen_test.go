@@ -8,8 +8,6 @@ import (
 )
 
 func TestAHalfOpenNode(t *testing.T) {
-	demandsHalfOpen = true
-	defer func() { demandsHalfOpen = false }()
 	// The sender a is wiped at 10 s, and its second friend is dark until 150 s.
 	drownedSender := func(s script) script {
 		s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})

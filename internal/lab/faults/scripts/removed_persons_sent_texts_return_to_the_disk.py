@@ -1,7 +1,7 @@
 """docs/people.md: `person remove` "erases her inbox and conversations", and her messages then leave the node's log.
 docs/store.md, Erasing: "The node looks again after each start and each catch-up."
 
-ana@home has sent 60 texts from her page, and all are delivered. The home loses its disk, and gives up its slow friend 15 s into the catch-up.
+ana@home has sent 60 texts from her page, and all are delivered. The home loses its disk, and gives up its slow friend 25 s into the catch-up.
 The owner removes her. The friend then brings the rest. The home restarts once more.
 
 Right: no file has her texts. FAULT_CONTROL=1 removes her once the rest is back.
@@ -22,7 +22,7 @@ texts = write(home, clinic, 60, 5000, "person=ana")
 wire.set(kbit_s=64)
 lose_disk(home)
 home.start()
-time.sleep(15)
+time.sleep(25)  # it fetches the newest copies first, and then her record
 within(30, lambda: api(home, "POST", "/v1/friends/hub/give-up")[0] == 200, "the friend is given up")
 within(60, lambda: mail(home).get("caught_up"), "the home opens")
 wire.set(kbit_s=50000)

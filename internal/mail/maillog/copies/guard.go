@@ -82,8 +82,7 @@ type Guard struct {
 	knewOfIt bool     // the loss, from its start on; see past.Sign
 	forsaken bool     // the absent disk; see disk.Write.Provisional
 
-	opensHalf bool      // see Config
-	lodged    mark.Term // the last half-open term that this boot has made
+	lodged mark.Term // the last half-open term that this boot has made
 	pause
 
 	notices      *identity.Notices

@@ -29,10 +29,6 @@ type Config struct {
 	Random  identity.Seed // must be new at every boot
 	Origin  disk.Origin
 
-	// HalfOpen lets a catch-up that is held up open the log half. Only tests set it, until all the log's users keep the
-	// rules of journal/half-open.md.
-	HalfOpen bool
-
 	Generation identity.Generation
 	Notices    *identity.Notices
 }
@@ -56,7 +52,7 @@ type Owner struct {
 func NewParts(config Config, o Owner) (*Friends, *Copier, *Guard) {
 	g := &Guard{
 		host: o.Host, secrets: o.Secrets, random: o.Random, boot: o.Boot, row: o.Row, disk: o.Disk, state: &o.Disk.State,
-		adopt: o.Adopt, dismiss: o.Dismiss, notices: config.Notices, opensHalf: config.HalfOpen,
+		adopt: o.Adopt, dismiss: o.Dismiss, notices: config.Notices,
 		stance: stance{life: o.Random.Uint32() | 1, origin: config.Origin}, openAt: wire.Never,
 	}
 	g.friends = &Friends{office: o.Office, say: o.Host.Say, secrets: o.Secrets, random: o.Random, boot: o.Boot, disk: o.Disk, listener: g, stance: &g.stance}
