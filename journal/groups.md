@@ -116,4 +116,4 @@ since groups make nothing else dead.
 | A heal | All 1,500 landmarks' fields cross every link: about 12 kB, or 0.4 s of a radio, for each wave, and there are several. That is five times what it is at 40,000, where it is already the worst moment. |
 
 The last row is the real obstacle. It needs a second level: about 100 landmarks that everyone hears, and the rest heard only in their regions, with both in an address.
-State would then grow as the cube root, for a longer path.
+State would then grow as the cube root, for a longer path. (Both guesses were wrong: see [no second level](second-level.md).)
