@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mesh/field"
 )
 
 func newUnaskedScript(t *testing.T) *script {
@@ -91,5 +92,20 @@ func TestAnUnaskedLetterGoesByNoReadingThatMayHaveDrifted(t *testing.T) {
 		if s.offer(1, 1, time.Hour); s.requests[0].Unasked() != byTimeOfDay {
 			t.Errorf("after %s it left at %s", quiet, s.requests[0].LeftAt)
 		}
+	}
+}
+
+func TestOnAThinWayALetterGoesUnaskedOnceTheClockIsReadAndNoQueueStands(t *testing.T) {
+	for way, want := range map[field.Limit]string{{Thin: 9}: "2.0 after 1", {Thin: 9, Load: 1}: ""} {
+		s := newUnaskedScript(t)
+		s.way, s.deaf, s.head.Clock = way, false, time.Hour
+		s.offer(1, 1, time.Hour)
+		if s.requests[0].Unasked() {
+			t.Error("a first letter went by the time of day, which a thin way outlasts")
+		}
+		s.say(letter.Taken, 1)
+		s.deaf, s.requests = true, nil
+		s.offer(1, 1, time.Hour)
+		s.sent(want)
 	}
 }
