@@ -2,8 +2,8 @@ package link
 
 import "time"
 
-// A message between friends needs about eight crossings in series, and each lost packet adds a round trip. So a long link that
-// has lately lost one sends its short parcels twice, while it is nearly idle. See journal/long-lossy-links.md.
+// Each lost packet adds a round trip to a message that needs many crossings in series. So a short parcel goes twice if its
+// relay asks for that, or if the link is long, nearly idle and has lately lost one. See journal/long-lossy-links.md.
 const (
 	// On a link with a shorter round trip, a resend comes soon enough.
 	doubledFrom = 200 * time.Millisecond
@@ -13,7 +13,12 @@ const (
 	doubledParts = 32
 )
 
-func (l *Link) worthDoubling(now time.Duration, c *carried) bool {
+// goesTwice reports whether a second copy follows a parcel that has just been sent whole. None gets a third.
+func (l *Link) goesTwice(now time.Duration, c *carried, first bool) bool {
+	return first && c.Twice && !l.slow() && l.medium() == nil || l.resendIsDear(now, c)
+}
+
+func (l *Link) resendIsDear(now time.Duration, c *carried) bool {
 	s, roundTrip := l.session, l.meter.base()
 	if roundTrip < doubledFrom || s.missedAt == 0 || now-s.missedAt > doubledFor*roundTrip {
 		return false

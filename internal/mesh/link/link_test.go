@@ -25,6 +25,7 @@ type end struct {
 	address        Endpoint
 	toSend, sent   int
 	padding        int
+	twice          bool
 	acked          int
 	got            []uint32
 	packets, bytes int
@@ -103,7 +104,7 @@ func (e *end) Next(time.Duration, int) (Parcel, time.Duration) {
 		return Parcel{}, wire.Never
 	}
 	e.sent++
-	return Parcel{Bytes: append(binary.BigEndian.AppendUint32(nil, uint32(e.sent)), "a secret"+strings.Repeat(".", e.padding)...)}, 0
+	return Parcel{Bytes: append(binary.BigEndian.AppendUint32(nil, uint32(e.sent)), "a secret"+strings.Repeat(".", e.padding)...), Twice: e.twice}, 0
 }
 
 func (e *end) Deliver(_ time.Duration, _ int, _ uint32, parcel []byte) {
