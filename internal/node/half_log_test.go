@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -174,4 +175,18 @@ func TestANodeWhoseDiskFailsTellsNoSenderOfAHalfOpenEra(t *testing.T) {
 	w.Run(resumption)
 	w.restart("clinic", func(name identity.Name) { w.SetDiskFailing(name, false); w.Start("c3") })
 	w.become(resumption, "delivered", sent...)
+}
+
+func TestAFriendThatWasGivenUpKeepsNewMailIfNoOtherCan(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(8000, labels("m", 1, 40)...)...)
+	w.Kill("c2")
+	w.Change("clinic", "c1", func(c *radio.Conditions) { c.KbitPerS = 128 })
+	w.restart("clinic", w.Wipe)
+	w.Run(5 * time.Second)
+	if err := w.GiveUp("clinic", "c1"); err != nil {
+		t.Fatal(err)
+	}
+	w.opensHalf("clinic")
+	w.replies("r1", "r1")
 }

@@ -51,7 +51,8 @@ func (g *Guard) doWithout(now time.Duration, f *friend) {
 }
 
 // reprieve is for a given-up friend that answers for the first time. It reports whether that is in time to count.
-// One that was given up though it had answered is not asked again, as it may only be too slow.
+// One that was given up though it had answered is not asked again, as it may only be too slow, unless no other can
+// keep new mail.
 func (g *Guard) reprieve(f *friend) bool {
 	if g.catchUp != nil && g.catchUp.stage == asking && slices.Contains(g.state.GivenUp, f.name) {
 		f.givenUp = false
