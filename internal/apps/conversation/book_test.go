@@ -166,8 +166,17 @@ func TestOnAFullDiskMailCanStillBeReadErasedAndFreed(t *testing.T) {
 	w.markRead(clinic, ids[0])
 	w.eraseRead(w.read("").Cursor)
 	w.shows(">waits b*")
-	w.ackAll()
-	w.until("the inbox to be empty", func() bool { return w.inInbox() == 0 })
+	for range 2 {
+		before := w.read("").Cursor
+		w.ackAll()
+		w.until("the inbox to be empty", func() bool { return w.inInbox() == 0 })
+		if page := w.read(before); !page.Afresh || !slices.Equal(describe(page.Entries), []string{"gap", ">waits"}) {
+			t.Errorf("an open page gets %+v", page)
+		}
+		w.Disk(home).SetFree(1 << 30)
+		w.get("c")
+		w.Disk(home).SetFree(0)
+	}
 }
 
 func TestCancels(t *testing.T) {

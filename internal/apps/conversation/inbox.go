@@ -27,7 +27,7 @@ type inbox struct {
 	ahead   string
 	batches int
 	warm    bool // see warmUp
-	sorted  bool // the lines of the first scan have their places among the stored ones
+	sorted  bool // or else the next Read begins an edition
 	// previews tell of that urgent mail, oldest first. They are not entries, so that each conversation keeps its order.
 	// A sender has one, so that its flood hides nobody else's.
 	previews []client.Entry
