@@ -168,6 +168,7 @@ func TestOnAFullDiskMailCanStillBeReadErasedAndFreed(t *testing.T) {
 	w.shows(">waits b*")
 	for range 2 {
 		before := w.read("").Cursor
+		w.Disk(home).SetFree(-w.Disk(home).Room().Reserve / 4) // the row cannot have the reserve either
 		w.ackAll()
 		w.until("the inbox to be empty", func() bool { return w.inInbox() == 0 })
 		if page := w.read(before); !page.Afresh || !slices.Equal(describe(page.Entries), []string{"gap", ">waits"}) {
@@ -175,7 +176,6 @@ func TestOnAFullDiskMailCanStillBeReadErasedAndFreed(t *testing.T) {
 		}
 		w.Disk(home).SetFree(1 << 30)
 		w.get("c")
-		w.Disk(home).SetFree(0)
 	}
 }
 
