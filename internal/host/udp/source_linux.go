@@ -61,16 +61,10 @@ func (s *Socket) heard(burst []datagram) {
 	}
 }
 
-// sendFromSource reports false if it is for the kernel to choose the source, as when that address is gone.
-func (s *Socket) sendFromSource(to netip.AddrPort, name *sockaddr, packet []byte) (_ unix.Errno, tried bool) {
-	from, known := s.sources[to]
-	if !known || time.Since(from.heardAt) > sourceLife {
-		return 0, false
+// sourceFor is zero if it is for the kernel to choose the source.
+func (s *Socket) sourceFor(to netip.AddrPort) packetInfo {
+	if from, known := s.sources[to]; known && time.Since(from.heardAt) <= sourceLife {
+		return from.info
 	}
-	vector := unix.Iovec{Base: unsafe.SliceData(packet)}
-	vector.SetLen(len(packet))
-	message := unix.Msghdr{Name: &name[0], Namelen: uint32(len(name)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&from.info))}
-	message.SetControllen(int(from.info.header.Len))
-	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, s.fd, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT)
-	return errno, errno == 0 || errno == unix.EAGAIN || errno == unix.ENOBUFS
+	return packetInfo{}
 }
