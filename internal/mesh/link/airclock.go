@@ -89,9 +89,9 @@ func (s *Set) standStill(m *medium, air time.Duration) {
 	}
 }
 
-// timeAnswer takes the frame that first names a flight. The quickest round trip shows the key-up.
-func (m *medium) timeAnswer(now, arrived time.Duration, f *flight, in *frame) {
-	bytes := m.OnAir(barePacket+f.size) + m.OnAir(barePacket+len(in.parcel))
+// timeAnswer takes the frame that first names a flight. The quickest round trip shows the key-up. A packet has bare bytes besides its parcel.
+func (m *medium) timeAnswer(now, arrived time.Duration, f *flight, in *frame, bare int) {
+	bytes := m.OnAir(bare+f.size) + m.OnAir(bare+len(in.parcel))
 	keyUp := min((arrived-f.sentAt-in.ack.held-bytes)/2, longestKeyUp)
 	if f.stood > 0 { // else it went by a wire
 		m.keyUp = min(m.keyUp, max(0, keyUp))

@@ -76,7 +76,9 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool, pause time.Durat
 }
 
 // AckDue reports, within [Handler.Next], whether a packet is about to leave even with no parcel.
-func (l *Link) AckDue(now time.Duration) bool { return l.session != nil && l.session.owed.dueAt <= now }
+func (l *Link) AckDue(now time.Duration) bool {
+	return l.session != nil && l.session.owed.dueAt <= now || l.train() != nil
+}
 
 // Offers reports, likewise, whether so many bytes could ride on a ping, or on an answer without making it late.
 func (l *Link) Offers(now time.Duration, bytes int) bool {
@@ -100,6 +102,8 @@ func (l *Link) HeardSince(then time.Duration) bool {
 func (l *Link) answerOwed(now time.Duration, o obstacle) time.Duration {
 	at := l.session.owed.dueAt
 	switch {
+	case at != wire.Never && l.train() != nil:
+		at = now
 	case at == wire.Never || l.meter.grade != fair:
 	case o == wireBusy:
 		at = max(at, max(l.pacer.free, l.pacer.spaced)-pacingLeeway)

@@ -4,10 +4,12 @@ package link
 type Errand string
 
 // Cargo returns the Owner of the parcel in a packet, or else its Errand. It holds only while that packet is in Transmit.
+// For a train it is a []Load.
 func (s *Set) Cargo(packet []byte) any {
-	switch packet[0] & kindMask {
-	case kindSealed, kindSealedOdd:
+	if IsSealed(packet) || isTrain(packet) {
 		return s.cargo
+	}
+	switch packet[0] & kindMask {
 	case kindDial, kindInquiry:
 		return Errand("dial")
 	case kindAnswer:

@@ -23,12 +23,22 @@ const (
 	longestBeat = 30 * time.Minute
 )
 
-// count also drops the voices of sessions that must have ended, since they have missed their pings.
 func (m *medium) count(now time.Duration, packet []byte) {
-	if len(packet) < sealedHeader || packet[0]&versionMask != version || !IsSealed(packet) {
-		return
+	switch {
+	case isTrain(packet):
+		t, _ := readTrain(packet)
+		for _, p := range t.packets {
+			m.count(now, p)
+		}
+	case isShort(packet):
+		m.hearVoice(now, shortIndex(packet))
+	case len(packet) >= sealedHeader && packet[0]&versionMask == version && IsSealed(packet):
+		m.hearVoice(now, binary.BigEndian.Uint16(packet[1:])&shortIndexMask)
 	}
-	index := binary.BigEndian.Uint16(packet[1:])
+}
+
+// hearVoice also drops the voices of sessions that must have ended, since they have missed their pings.
+func (m *medium) hearVoice(now time.Duration, index uint16) {
 	m.forget(index)
 	m.voices = slices.Insert(m.voices[:min(len(m.voices), mostVoices-1)], 0, voice{index, now})
 	for now-m.voices[len(m.voices)-1].heardAt > 3*m.heartbeat() {
@@ -37,7 +47,7 @@ func (m *medium) count(now time.Duration, packet []byte) {
 }
 
 func (c *census) forget(index uint16) {
-	c.voices = slices.DeleteFunc(c.voices, func(v voice) bool { return v.index == index })
+	c.voices = slices.DeleteFunc(c.voices, func(v voice) bool { return v.index == index&shortIndexMask })
 }
 
 // stations is how many nodes the channel seems to have, with this one. It takes each to have as many links.

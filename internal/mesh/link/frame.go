@@ -26,6 +26,7 @@ type frame struct {
 
 	narrow bool // its sender has a narrow uplink, and wants few pings; likewise
 	fine   bool // its sender takes fineParts; likewise
+	short  bool // its sender takes short packets; likewise
 	alarm  bool // its sender has just lost a link; likewise
 
 	dated bool
@@ -38,6 +39,7 @@ type frame struct {
 	seq         uint16 // the parcel's number, the same in every resend
 	lazy        bool   // the frame is ignored if a later one has arrived
 	part, parts byte   // which part this is, from 0, and of how many; or 0 of 0
+	gap         gap
 }
 
 // An ack says which packets have arrived. Every frame has one.
@@ -79,15 +81,34 @@ const (
 	fieldReading            // milliseconds, as a varint
 	fieldAsksReading        // empty
 	fieldNarrow             // empty
+	fieldShort              // empty
+	fieldGap                // a varint, and perhaps a key
 
 	partFields = 3 + 1
 )
 
 func (f *frame) append(b []byte) []byte {
-	a, fields := &f.ack, f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.narrow || f.alarm || f.reading != 0 || f.asksReading
-	b = append(b, byte(f.urgency)|wire.Bit(a.missing != 0, flagMissing)|wire.Bit(fields, flagFields)|
-		wire.Bit(a.first, flagFirst)|wire.Bit(a.shared, flagShared)|byte(f.grade)<<gradeShift)
-	b = binary.AppendUvarint(binary.BigEndian.AppendUint16(b, a.newest), uint64(min(a.held, longestHeld)/heldUnit))
+	b = f.appendRest(binary.BigEndian.AppendUint16(append(b, f.flags()), f.ack.newest))
+	if f.parcel != nil {
+		b = append(binary.BigEndian.AppendUint16(b, f.seq|uint16(wire.Bit(f.lazy, 1))<<15), f.parcel...)
+	}
+	return b
+}
+
+func (f *frame) flags() byte {
+	a := &f.ack
+	return byte(f.urgency) | wire.Bit(a.missing != 0, flagMissing) | wire.Bit(f.hasFields(), flagFields) |
+		wire.Bit(a.first, flagFirst) | wire.Bit(a.shared, flagShared) | byte(f.grade)<<gradeShift
+}
+
+func (f *frame) hasFields() bool {
+	return f.cap > 0 || f.parts > 0 || f.dated || f.fine || f.narrow || f.alarm || f.reading != 0 || f.asksReading || f.short || f.gap.at > 0
+}
+
+// appendRest encodes what a short frame has alike: the rest of the acknowledgement, and the fields.
+func (f *frame) appendRest(b []byte) []byte {
+	a := &f.ack
+	b = binary.AppendUvarint(b, uint64(min(a.held, longestHeld)/heldUnit))
 	if a.missing != 0 {
 		b = binary.BigEndian.AppendUint16(append(b, byte(a.missing>>16)), uint16(a.missing))
 	}
@@ -115,24 +136,37 @@ func (f *frame) append(b []byte) []byte {
 	if f.fine {
 		b = append(b, fieldFine, 0)
 	}
-	if fields {
-		b = append(b, fieldEnd)
+	if f.short {
+		b = append(b, fieldShort, 0)
 	}
-	if f.parcel != nil {
-		b = append(binary.BigEndian.AppendUint16(b, f.seq|uint16(wire.Bit(f.lazy, 1))<<15), f.parcel...)
+	if f.gap.at > 0 {
+		b = wire.AppendBytes(append(b, fieldGap), f.gap.encode())
+	}
+	if f.hasFields() {
+		b = append(b, fieldEnd)
 	}
 	return b
 }
 
 func readFrame(b []byte) (f frame, err error) {
 	r := wire.NewReader(b)
-	flags := r.Byte()
+	flags, newest := r.Byte(), r.Uint16()
+	if f.readRest(r, flags); r.Len() > 0 {
+		seq := r.Uint16()
+		f.seq, f.lazy, f.parcel = seq&seqMask, seq > seqMask, r.Rest()
+	}
+	if f.ack.newest = newest; f.gap.at > 0 { // only a short packet joins a train
+		r.Fail()
+	}
+	return f, f.close(r)
+}
+
+func (f *frame) readRest(r *wire.Reader, flags byte) {
 	f.urgency, f.grade = urgency(flags&urgencyMask), min(grade(flags>>gradeShift), ruined)
 	if f.urgency > ackWithReply {
 		f.urgency = ackNow
 	}
-	f.ack = ack{newest: r.Uint16(), held: time.Duration(r.Int(int(longestHeld/heldUnit))) * heldUnit,
-		first: flags&flagFirst != 0, shared: flags&flagShared != 0}
+	f.ack = ack{held: time.Duration(r.Int(int(longestHeld/heldUnit))) * heldUnit, first: flags&flagFirst != 0, shared: flags&flagShared != 0}
 	if flags&flagMissing != 0 {
 		f.ack.missing = uint32(r.Byte())<<16 | uint32(r.Uint16())
 	}
@@ -145,14 +179,13 @@ func readFrame(b []byte) (f frame, err error) {
 			r.Fail()
 		}
 	}
-	if r.Len() > 0 {
-		seq := r.Uint16()
-		f.seq, f.lazy, f.parcel = seq&seqMask, seq > seqMask, r.Rest()
-	}
+}
+
+func (f *frame) close(r *wire.Reader) error {
 	if f.parts > 0 && (len(f.parcel) == 0 || len(f.parcel) > longestPart || f.parts > coarseParts && len(f.parcel) > finePart) {
 		r.Fail()
 	}
-	return f, r.Close()
+	return r.Close()
 }
 
 // readField ignores what a later version has added to the end of a value.
@@ -173,6 +206,11 @@ func (f *frame) readField(kind byte, value *wire.Reader) (ok bool) {
 		f.alarm = true
 	case fieldNarrow:
 		f.narrow = true
+	case fieldShort:
+		f.short = true
+	case fieldGap:
+		f.gap, ok = readGap(value)
+		return ok
 	case fieldFine:
 		f.fine = true
 	case fieldPart:

@@ -71,24 +71,33 @@ func (k *keys) acknowledged(number uint32) {
 	}
 }
 
-// unseal opens a packet in place. Only a genuine packet brings the next key into use.
+// unseal opens a packet in place.
 func (k *keys) unseal(now time.Duration, number uint32, nonce, packet []byte) (plain []byte, genuine bool) {
+	header, sealed := packet[:sealedHeader], packet[sealedHeader:]
+	genuine = k.opens(now, number, packet[0]&kindMask == kindSealedOdd, func(use key) bool {
+		var err error
+		plain, err = use.Open(sealed[:0], nonce, sealed, header)
+		return err == nil
+	})
+	return plain, genuine
+}
+
+// opens tries the key that a packet names. Only a genuine packet brings the next key into use.
+func (k *keys) opens(now time.Duration, number uint32, odd bool, try func(key) bool) bool {
 	if k.old.AEAD != nil && now-k.openFrom > oldKeyLife {
 		k.old = key{}
 	}
 	use, stepped := k.open, false
-	if packet[0]&kindMask != use.kind() {
+	if odd != use.odd {
 		if use, stepped = k.old, number > k.firstNumber; stepped {
 			use = k.open.next()
 		}
 	}
-	if use.AEAD == nil {
-		return nil, false
+	if use.AEAD == nil || !try(use) {
+		return false
 	}
-	header, sealed := packet[:sealedHeader], packet[sealedHeader:]
-	plain, err := use.Open(sealed[:0], nonce, sealed, header)
-	if err == nil && stepped {
+	if stepped {
 		k.old, k.open, k.openFrom, k.firstNumber = k.open, use, now, number
 	}
-	return plain, err == nil
+	return true
 }

@@ -43,7 +43,11 @@ func (l *Link) missedOnAir(m *medium) {
 
 // measureOnAir takes the newest flight that an acknowledgement names.
 func (l *Link) measureOnAir(now, arrived time.Duration, m *medium, f *flight, in *frame) {
-	m.timeAnswer(now, arrived, f, in)
+	bare := barePacket
+	if l.Thin() {
+		bare = bareShortPacket
+	}
+	m.timeAnswer(now, arrived, f, in, bare)
 	if l.meter.base() != m.exchange() { // it has come from a wire
 		l.meter.beginAnew(now, m.exchange())
 	}
@@ -57,6 +61,8 @@ func (l *Link) awaitsMedium(now time.Duration, m *medium) (until time.Duration, 
 	switch {
 	case !m.open(now):
 		return m.opensAt(), true
+	case l.missesTrain(nil):
+		return now, true
 	case m == l.set.narrow.medium, l.AckDue(now) || l.set.unanswered(m) < mostUnanswered && !l.friendsTurn():
 		return 0, false
 	}

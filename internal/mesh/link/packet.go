@@ -28,16 +28,20 @@ const (
 func IsControl(packet []byte) bool { return len(packet) == 0 || packet[0]&mailBit == 0 }
 
 // IsDial reports whether a packet asks for a session.
-func IsDial(packet []byte) bool { return len(packet) > 0 && packet[0]&kindMask == kindDial }
+func IsDial(packet []byte) bool { return isKind(packet, kindDial) }
+
+func isKind(packet []byte, kind byte) bool {
+	return len(packet) > 0 && packet[0]&kindMask == kind && !isShort(packet) && !isTrain(packet)
+}
 
 // IsSealed reports whether a packet is one of a session, which no recorded packet can open.
 func IsSealed(packet []byte) bool {
-	return len(packet) > 0 && (packet[0]&kindMask == kindSealed || packet[0]&kindMask == kindSealedOdd)
+	return isKind(packet, kindSealed) || isKind(packet, kindSealedOdd) || isShort(packet)
 }
 
 // IsEcho reports whether a packet answers a sounding. No recorded one is answered again.
 func IsEcho(packet []byte) bool {
-	return len(packet) >= soundingSize && packet[0]&kindMask == kindSounding && soundingNumber(packet)%2 == 1
+	return len(packet) >= soundingSize && isKind(packet, kindSounding) && soundingNumber(packet)%2 == 1
 }
 
 // widen returns the number with those low bits that is closest to near.
@@ -47,4 +51,4 @@ func widen(low uint16, near uint32) uint32 { return near + uint32(int16(low-uint
 func widenSeq(low uint16, near uint32) uint32 { return near + uint32(int16((low-uint16(near))<<1)>>1) }
 
 // IsAnswer reports whether a packet answers a dial.
-func IsAnswer(packet []byte) bool { return len(packet) > 0 && packet[0]&kindMask == kindAnswer }
+func IsAnswer(packet []byte) bool { return isKind(packet, kindAnswer) }

@@ -60,7 +60,7 @@ func (l *Link) runRace(now time.Duration) time.Duration {
 			l.soundRival(now, others[r.rivals%len(others)])
 		}
 	}
-	if r.gap == wireGap {
+	if r.gap == wireGap || isRadio(l.address) && !l.onlyByRadio() { // it may have come there since its last sounding
 		return r.nextAt
 	}
 	return wire.Never

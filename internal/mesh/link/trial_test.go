@@ -109,8 +109,8 @@ func TestALinkKeepsItsSessionAsItMovesToAFarSpare(t *testing.T) {
 
 func TestAPingThatMetAQueueDoesNotPassForASlowKeyUp(t *testing.T) {
 	m := newMedium(slowRadio{})
-	m.timeAnswer(0, 2500*ms, &flight{stood: 1}, &frame{})
-	m.timeAnswer(0, 600*ms, &flight{size: 20, stood: 1}, &frame{})
+	m.timeAnswer(0, 2500*ms, &flight{stood: 1}, &frame{}, barePacket)
+	m.timeAnswer(0, 600*ms, &flight{size: 20, stood: 1}, &frame{}, barePacket)
 	if keyUp := m.timing().KeyUp; keyUp != 0 {
 		t.Errorf("it allows for %s", keyUp)
 	}

@@ -12,7 +12,13 @@ var kindCauses = [kinds + 1]string{Body: "mail: body", Signal: "mail: signal", K
 
 // Cause says why the datagram that is now in the host's Transmit is sent. If it has packets, the longest counts, and is returned.
 func (r *Relay) Cause(datagram []byte) (string, *Packet) {
-	switch cargo := r.Links.Cargo(datagram).(type) {
+	return causeOf(r.Links.Cargo(datagram))
+}
+
+func causeOf(cargo any) (string, *Packet) {
+	switch cargo := cargo.(type) {
+	case []link.Load:
+		return causeOf(slices.MaxFunc(cargo, func(a, b link.Load) int { return cmp.Compare(a.Bytes, b.Bytes) }).Cargo)
 	case link.Errand:
 		return string(cargo), nil
 	case batch:

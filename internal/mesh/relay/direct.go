@@ -12,7 +12,7 @@ import (
 // It stays encrypted, and keeps its tag in memory, so it can still turn to any other link.
 
 // ThinKbitPerS is the rate under which links and keepers use their shortest forms.
-const ThinKbitPerS = 64
+const ThinKbitPerS = link.ThinKbitPerS
 
 // directHops stands in place of an envelope's hop count, which is otherwise at least 1.
 const directHops = 0
@@ -20,9 +20,7 @@ const directHops = 0
 const tagSize = chacha20poly1305.Overhead
 
 // thin reports whether a link is that slow, and its friend can read those forms.
-func thin(l *link.Link) bool {
-	return l.Speaks(link.ThinRevision) && l.RateKnown() && l.KbitPerS() < ThinKbitPerS
-}
+func thin(l *link.Link) bool { return l.Thin() }
 
 // GoesDirect reports whether this node's datagrams for that one will most likely do so.
 func (r *Relay) GoesDirect(id wire.ID) bool {

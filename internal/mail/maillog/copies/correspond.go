@@ -43,6 +43,11 @@ func (c *Copier) hasLetterFor(f *friend, b *batch.Batch) bool {
 	return slices.ContainsFunc(c.passagesFrom(b.Place), func(p passage) bool { return p.place == b.Place && p.to == f })
 }
 
+// hasLetterOnAir reports whether it has one for any friend.
+func (c *Copier) hasLetterOnAir(b *batch.Batch) bool {
+	return slices.ContainsFunc(c.passagesFrom(b.Place), func(p passage) bool { return p.place == b.Place && p.to != nil })
+}
+
 // laterCorrespondents counts the friends on a shared channel that have corresponded since that one.
 func (r *roster) laterCorrespondents(f *friend) (n int) {
 	for _, other := range r.friends {

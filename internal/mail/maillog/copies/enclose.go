@@ -33,10 +33,10 @@ func (c *Copier) WillSend(to identity.Name, home batch.Home, bytes, pieceSize in
 	return bodyAt
 }
 
-// encloses is only for the one way out, or for the friend on a shared channel who is the destination.
-// An enclosure that takes another way would add bytes and save none.
+// encloses is only for the one way out, or on a shared channel with the destination. There the other keeper gets the same
+// bytes, which then cross once for both. An enclosure that takes another way would add bytes and save none.
 func (c *Copier) encloses(f *friend, b *batch.Batch) bool {
-	return f.thin() && f.takesPatches() && (c.hasLetterFor(f, b) || c.roster.those(func(f *friend) bool { return f.up }) == f.bit)
+	return f.thin() && f.takesPatches() && (f.shared && c.hasLetterOnAir(b) || c.roster.those(func(f *friend) bool { return f.up }) == f.bit)
 }
 
 // Enclosure returns that of the piece at a place in a batch, or nil if it is too short.

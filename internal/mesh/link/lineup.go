@@ -1,0 +1,136 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// Modems that have a frame at the same time often collide, so nodes that share a channel keep a line-up. Each train ends
+// its sender's turn and lists who is next: those who were waiting, then the friends that it has a packet for, and then
+// the sender if it has more. Only the first of them gives its modem a frame. If that one is off or has missed the train,
+// the second goes once the longest frame would have been heard, and so on. Any train that is heard puts a node right again.
+//
+// The list has no seal. It decides only who sends when, and whoever can forge it can as well jam the channel.
+type lineup struct {
+	waiting []station
+	self    station
+	// A node that is not in line goes after all who are, or by chance beside the first, since the line may never end.
+	cutsIn bool
+	lateBy float64 // the part of a turn that it waits besides
+}
+
+// A station is one byte of a node's ID. Two nodes that have the same one contend for its turns.
+type station = byte
+
+func stationOf(id wire.ID) station { return byte(id >> 8) }
+
+const (
+	longestLineup = 16
+	// A node that is not in line gets so many chances to cut in, while each of the others has one turn.
+	cutsInARound = 0.5
+)
+
+// linesUp is false for a node that has the channel to itself and one friend.
+func (m *medium) linesUp() bool { return m.stations() > 2 }
+
+// longestTurn is the time within which a node that has the turn will have been heard.
+func (m *medium) longestTurn() time.Duration {
+	t := m.timing()
+	return t.OnAir(m.MTU) + t.exchange()
+}
+
+// turnInLine is when the line-up lets the node send. It is listed if that is its own turn.
+func (m *medium) turnInLine() (at time.Duration, listed bool) {
+	u := &m.lineup
+	ahead := float64(slices.Index(u.waiting, u.self))
+	if listed = ahead >= 0; !listed {
+		if u.cutsIn || len(u.waiting) == 0 {
+			return 0, false
+		}
+		ahead = float64(len(u.waiting)) + u.lateBy
+	}
+	return m.quietSince() + time.Duration(ahead*float64(m.longestTurn())), listed
+}
+
+// passAt is when the node must send, even with nothing to say, since others wait behind it. A reply may be ready by then.
+func (s *Set) passAt(m *medium) time.Duration {
+	u := &m.lineup
+	if at, listed := m.turnInLine(); listed && u.waiting[len(u.waiting)-1] != u.self && m.runsTrains() {
+		return at + leastReplyWait
+	}
+	return wire.Never
+}
+
+// skipSilent drops the stations whose turns had passed when a frame began.
+func (m *medium) skipSilent(began time.Duration) {
+	u := &m.lineup
+	u.waiting = u.waiting[min(int(max(0, began-m.quietSince()+pacingLeeway)/m.longestTurn()), len(u.waiting)):]
+}
+
+// spoke drops a station, and those that it has passed.
+func (u *lineup) spoke(st station) { u.waiting = u.waiting[slices.Index(u.waiting, st)+1:] }
+
+func (u *lineup) join(stations ...station) {
+	for _, st := range stations {
+		if len(u.waiting) < longestLineup && !slices.Contains(u.waiting, st) {
+			u.waiting = append(u.waiting, st)
+		}
+	}
+}
+
+// hearLineup takes any frame that began at that time. One with no list is taken for the turn of the first in line.
+func (s *Set) hearLineup(began time.Duration, m *medium, frame []byte) {
+	u := &m.lineup
+	m.skipSilent(began)
+	if t, err := readTrain(frame); err == nil && len(t.lineup) > 0 {
+		u.spoke(t.lineup[0])
+		unknown := u.waiting // to a sender that has cut in, or that another has
+		u.waiting = nil
+		u.join(t.lineup[1:]...)
+		u.join(unknown...)
+	} else if len(u.waiting) > 0 && u.waiting[0] != u.self {
+		u.waiting = u.waiting[1:]
+	}
+	s.drawPlace(m)
+}
+
+func (s *Set) drawPlace(m *medium) {
+	if u := &m.lineup; len(u.waiting) > 0 {
+		u.cutsIn, u.lateBy = s.random.Float64()*float64(m.stations()) < cutsInARound, s.random.Float64()
+	}
+}
+
+// endTurn brings the line-up up to date with a train that is leaving, and returns its list: the sender, and who is next.
+func (s *Set) endTurn(now time.Duration, m *medium, t *train, another bool) []station {
+	u := &m.lineup
+	m.skipSilent(now)
+	u.spoke(u.self)
+	if another {
+		u.waiting = slices.Insert(u.waiting, 0, u.self)
+	}
+	for i := range t.cars {
+		if c := &t.cars[i]; c.answers {
+			u.join(c.to)
+		}
+	}
+	for l := range s.All() {
+		if l.medium() == m && (l.hasMore() || len(t.cars) > 0 && l.awaitsAnswer()) {
+			u.join(u.self)
+		}
+	}
+	u.cutsIn = false
+	return append([]station{u.self}, u.waiting...)
+}
+
+// hasMore reports whether the link will most likely have use for the node's next turn.
+func (l *Link) hasMore() bool {
+	s := l.session
+	return l.state == Up && l.pressing() || s.owed.dueAt != wire.Never || slices.ContainsFunc(s.unacked, func(c *carried) bool { return c.resend })
+}
+
+// awaitsAnswer reports whether the link may have to send a parcel again. It would otherwise have to cut in for that.
+func (l *Link) awaitsAnswer() bool {
+	return l.session.misses < shortTries && slices.ContainsFunc(l.session.unacked, func(c *carried) bool { return !c.Lazy })
+}
