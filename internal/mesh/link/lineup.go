@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -32,8 +33,19 @@ const (
 	cutsInARound = 0.5
 )
 
-// linesUp is false for a node that has the channel to itself and one friend.
-func (m *medium) linesUp() bool { return m.stations() > 2 }
+// linesUp reports whether a train needs a list. Two nodes take turns without one, unless either has a backlog.
+func (s *Set) linesUp(m *medium) bool {
+	return m.stations() > 2 || len(m.lineup.waiting) > 1 || s.anyOn(m, (*Link).backlogged)
+}
+
+func (s *Set) anyOn(m *medium, is func(*Link) bool) bool {
+	for l := range s.All() {
+		if l.medium() == m && is(l) {
+			return true
+		}
+	}
+	return false
+}
 
 // longestTurn is the time within which a node that has the turn will have been heard.
 func (m *medium) longestTurn() time.Duration {
@@ -72,6 +84,19 @@ func (m *medium) skipSilent(began time.Duration) {
 // spoke drops a station, and those that it has passed.
 func (u *lineup) spoke(st station) { u.waiting = u.waiting[slices.Index(u.waiting, st)+1:] }
 
+// isFirst reports whether a frame is from the first in line. Any train of this node's has then left.
+func (u *lineup) isFirst(frame []byte) bool {
+	t, _ := readTrain(frame)
+	return len(t.lineup) > 0 && len(u.waiting) > 0 && t.lineup[0] == u.waiting[0]
+}
+
+// awaitsTurn reports whether an answer is not late, since the friend is in line and has yet to have its turns.
+// The first may have had no room for it.
+func (l *Link) awaitsTurn(now time.Duration, m *medium, f *flight) bool {
+	return l.turns.friends-f.friendsTurns < 2 && slices.Contains(m.lineup.waiting, stationOf(l.ID)) &&
+		now < min(f.sentAt+m.patience(), m.quietSince()+m.round())
+}
+
 func (u *lineup) join(stations ...station) {
 	for _, st := range stations {
 		if len(u.waiting) < longestLineup && !slices.Contains(u.waiting, st) {
@@ -80,18 +105,28 @@ func (u *lineup) join(stations ...station) {
 	}
 }
 
-// hearLineup takes any frame that began at that time. One with no list is taken for the turn of the first in line.
-func (s *Set) hearLineup(began time.Duration, m *medium, frame []byte) {
+// hearLineup takes any frame. One with no list is taken for the turn of the first in line.
+func (s *Set) hearLineup(m *medium, frame []byte) {
 	u := &m.lineup
-	m.skipSilent(began)
-	if t, err := readTrain(frame); err == nil && len(t.lineup) > 0 {
+	t, err := readTrain(frame)
+	for l := range s.All() {
+		if len(t.lineup) > 0 && stationOf(l.ID) == t.lineup[0] && !bytes.HasPrefix(t.lineup[1:], t.lineup[:1]) {
+			l.turns.friends++
+		}
+	}
+	switch {
+	case err != nil || len(t.lineup) == 0:
+		if len(u.waiting) > 0 && u.waiting[0] != u.self && m.unsent == 0 {
+			u.waiting = u.waiting[1:]
+		}
+	case m.unsent > 0: // this node's own train is still to come, and uses the turn that this one may give it
+		u.join(slices.DeleteFunc(slices.Clone(t.lineup[1:]), func(st station) bool { return st == u.self })...)
+	default:
 		u.spoke(t.lineup[0])
 		unknown := u.waiting // to a sender that has cut in, or that another has
 		u.waiting = nil
 		u.join(t.lineup[1:]...)
 		u.join(unknown...)
-	} else if len(u.waiting) > 0 && u.waiting[0] != u.self {
-		u.waiting = u.waiting[1:]
 	}
 	s.drawPlace(m)
 }
@@ -115,19 +150,20 @@ func (s *Set) endTurn(now time.Duration, m *medium, t *train, another bool) []st
 			u.join(c.to)
 		}
 	}
-	for l := range s.All() {
-		if l.medium() == m && (l.hasMore() || len(t.cars) > 0 && l.awaitsAnswer()) {
-			u.join(u.self)
-		}
+	// One that only passes its turn on leaves the line, or two such nodes would go on for ever.
+	if s.anyOn(m, (*Link).hasMore) || len(t.cars) > 0 && m.stations() > 2 && s.anyOn(m, (*Link).awaitsAnswer) {
+		u.join(u.self)
 	}
 	u.cutsIn = false
 	return append([]station{u.self}, u.waiting...)
 }
 
 // hasMore reports whether the link will most likely have use for the node's next turn.
-func (l *Link) hasMore() bool {
+func (l *Link) hasMore() bool { return l.backlogged() || l.session.owed.dueAt != wire.Never }
+
+func (l *Link) backlogged() bool {
 	s := l.session
-	return l.state == Up && l.pressing() || s.owed.dueAt != wire.Never || slices.ContainsFunc(s.unacked, func(c *carried) bool { return c.resend })
+	return l.state == Up && l.pressing() || slices.ContainsFunc(s.unacked, func(c *carried) bool { return c.resend })
 }
 
 // awaitsAnswer reports whether the link may have to send a parcel again. It would otherwise have to cut in for that.

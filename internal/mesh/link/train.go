@@ -140,10 +140,11 @@ func (s *Set) depart(now time.Duration, m *medium, another bool) {
 	m.train = train{state: boarding}
 	var frame []byte
 	switch {
-	case m.linesUp():
+	case s.linesUp(m):
 		lineup := s.endTurn(now, m, &t, another)
 		frame, s.cargo = t.seal(lineup[:max(0, min(len(lineup), m.MTU-t.size-trainFront+1))])
 	case len(t.cars) == 1:
+		m.lineup.waiting = nil
 		frame, s.cargo = t.cars[0].seal(nil, nil), t.cars[0].load.Cargo
 	default:
 		m.lineup.waiting = nil
