@@ -9,17 +9,24 @@ import (
 
 // A body crosses the slow links to its sender's keepers, to its destination, and to that one's keepers.
 func TestLargeLettersOnSlowLinksAreOnTime(t *testing.T) {
-	if r := NewTrial(47100408, AtAll).Run(); fails(r) {
-		t.Error(r)
-	}
+	t.Run("three nodes", func(t *testing.T) {
+		if r := NewTrial(47100408, AtAll).Run(); fails(r) {
+			t.Error(r)
+		}
+	})
+	t.Run("a star", func(t *testing.T) {
+		if r := NewTrial(47100195, AtAll).Run(); fails(r) {
+			t.Error(r)
+		}
+	})
 }
 
 // A longest letter needs two spells of a fitful link of 10 kbit/s, with under a second to spare. If it misses that, it is
-// minutes late. About 60% of all dice do, and 40% did at 0c78beb7: see journal/seeds-that-passed-by-luck.md.
+// minutes late. About 15% of all dice do, and 40% did at 0c78beb7: see journal/seeds-that-passed-by-luck.md.
 func TestALargeLetterOftenCrossesAFitfulLinkInTwoSpells(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	const dice, mostLate = 64, 52
+	const dice, mostLate = 64, 20
 	late := lateDice(t, NewTrial(47100195, AtAll), dice)
 	if late > mostLate {
 		t.Errorf("%d of %d dice are late", late, dice)

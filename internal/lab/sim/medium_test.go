@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +26,11 @@ func threeOnAir(modem scenario.Modem) *scenario.Scenario {
 func TestANodeOnAMediumLearnsOnlyWhatItsModemTellsIt(t *testing.T) {
 	for modem, told := range map[scenario.Modem]struct{ kbitPerS, bitPerS int }{scenario.KISS: {0, 40_000}, scenario.Bridge: {40, 0}, scenario.Router: {}} {
 		s := threeOnAir(modem)
+		for _, row := range s.Traffic { // an exchange takes turns, but two that begin at once contend
+			row.From, row.To = row.To, row.From
+			s.Traffic = append(s.Traffic, row)
+		}
+		slices.SortStableFunc(s.Traffic, func(a, b scenario.Row) int { return cmp.Compare(a.At, b.At) })
 		n, err := FromScenario(s, Options{Seed: 1})
 		if err != nil {
 			t.Fatal(err)
