@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 type lineup struct {
 	waiting []station
 	self    station
+	turn    byte // its length, as the last train gave it. Each node measures the key-up a little differently.
 	// A node that is not in line goes after all who are, or by chance beside the first, since the line may never end.
 	cutsIn bool
 	lateBy float64 // the part of a turn that it waits besides
@@ -28,6 +30,10 @@ type station = byte
 func stationOf(id wire.ID) station { return byte(id >> 8) }
 
 const (
+	// A line of so many may not end soon, so a node that awaits an answer keeps its place in it.
+	longLine = 3
+	// A train gives the length of a turn in these parts of a full frame's time.
+	turnParts     = 32
 	longestLineup = 16
 	// A node that is not in line gets so many chances to cut in, while each of the others has one turn.
 	cutsInARound = 0.5
@@ -49,8 +55,13 @@ func (s *Set) anyOn(m *medium, is func(*Link) bool) bool {
 
 // longestTurn is the time within which a node that has the turn will have been heard.
 func (m *medium) longestTurn() time.Duration {
+	return m.OnAir(m.MTU) * time.Duration(max(m.lineup.turn, turnParts)) / turnParts
+}
+
+// measuredTurn is that length as this node finds it.
+func (m *medium) measuredTurn() byte {
 	t := m.timing()
-	return t.OnAir(m.MTU) + t.exchange()
+	return byte(min((t.OnAir(m.MTU)+t.exchange())*turnParts/m.OnAir(m.MTU), math.MaxUint8))
 }
 
 // turnInLine is when the line-up lets the node send. It is listed if that is its own turn.
@@ -124,7 +135,7 @@ func (s *Set) hearLineup(m *medium, frame []byte) {
 	default:
 		u.spoke(t.lineup[0])
 		unknown := u.waiting // to a sender that has cut in, or that another has
-		u.waiting = nil
+		u.waiting, u.turn = nil, t.turn
 		u.join(t.lineup[1:]...)
 		u.join(unknown...)
 	}
@@ -142,6 +153,9 @@ func (s *Set) endTurn(now time.Duration, m *medium, t *train, another bool) []st
 	u := &m.lineup
 	m.skipSilent(now)
 	u.spoke(u.self)
+	if len(u.waiting) == 0 || u.turn == 0 || m.measuredTurn() < u.turn {
+		u.turn = m.measuredTurn()
+	}
 	if another {
 		u.waiting = slices.Insert(u.waiting, 0, u.self)
 	}
@@ -151,7 +165,7 @@ func (s *Set) endTurn(now time.Duration, m *medium, t *train, another bool) []st
 		}
 	}
 	// One that only passes its turn on leaves the line, or two such nodes would go on for ever.
-	if s.anyOn(m, (*Link).hasMore) || len(t.cars) > 0 && m.stations() > 2 && s.anyOn(m, (*Link).awaitsAnswer) {
+	if s.anyOn(m, (*Link).hasMore) || len(t.cars) > 0 && len(u.waiting) >= longLine && s.anyOn(m, (*Link).awaitsAnswer) {
 		u.join(u.self)
 	}
 	u.cutsIn = false

@@ -41,8 +41,8 @@ type Load struct {
 
 const (
 	trainKind = 0xb0 // with the mail bit of any packet in it
-	// The front has the kind, two lengths and the sender's station, besides those who wait.
-	trainFront = 4
+	// The front has the kind, the length of a turn, two counts and the sender's station, besides those who wait.
+	trainFront = 5
 	// A parcel needs so much in a train besides its own bytes, unless it has a rare field.
 	carFraming = 2 + bareShortPacket + ackSpan/8
 )
@@ -59,6 +59,7 @@ func isTrain(packet []byte) bool { return len(packet) > 0 && packet[0]&^mailBit 
 
 // A heardTrain shares the bytes of its frame.
 type heardTrain struct {
+	turn    byte
 	lineup  []station
 	common  []byte
 	packets [][]byte
@@ -69,7 +70,7 @@ func readTrain(frame []byte) (t heardTrain, err error) {
 		return t, wire.ErrMalformed
 	}
 	r := wire.NewReader(frame[1:])
-	t.lineup, t.common = r.Bytes(1+longestLineup), r.Bytes(MaxPacket)
+	t.turn, t.lineup, t.common = r.Byte(), r.Bytes(1+longestLineup), r.Bytes(MaxPacket)
 	for r.Len() > 0 {
 		if t.packets = append(t.packets, r.Bytes(MaxPacket)); !isShort(t.packets[len(t.packets)-1]) {
 			r.Fail()
@@ -142,22 +143,22 @@ func (s *Set) depart(now time.Duration, m *medium, another bool) {
 	switch {
 	case s.linesUp(m):
 		lineup := s.endTurn(now, m, &t, another)
-		frame, s.cargo = t.seal(lineup[:max(0, min(len(lineup), m.MTU-t.size-trainFront+1))])
+		frame, s.cargo = t.seal(m.lineup.turn, lineup[:max(0, min(len(lineup), m.MTU-t.size-trainFront+1))])
 	case len(t.cars) == 1:
 		m.lineup.waiting = nil
 		frame, s.cargo = t.cars[0].seal(nil, nil), t.cars[0].load.Cargo
 	default:
 		m.lineup.waiting = nil
-		frame, s.cargo = t.seal(nil)
+		frame, s.cargo = t.seal(0, nil)
 	}
 	s.give(now, m, len(frame))
 	s.handler.Transmit(m.endpoint, frame)
 	s.cargo = cargo
 }
 
-func (t *train) seal(lineup []station) (frame []byte, cargo any) {
+func (t *train) seal(turn byte, lineup []station) (frame []byte, cargo any) {
 	common := t.common.sealed()
-	frame = wire.AppendBytes(wire.AppendBytes([]byte{trainKind}, lineup), common)
+	frame = wire.AppendBytes(wire.AppendBytes([]byte{trainKind, turn}, lineup), common)
 	if len(t.cars) == 0 {
 		return frame, Errand("turn passed on")
 	}

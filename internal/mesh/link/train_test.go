@@ -217,7 +217,7 @@ func TestTheTurnStopsWhenNobodyHasMore(t *testing.T) {
 }
 
 func FuzzTrain(f *testing.F) {
-	f.Add([]byte{trainKind, 3, 1, 2, 3, 1, 9, 3, shortMask, 0, 0})
+	f.Add([]byte{trainKind, 40, 3, 1, 2, 3, 1, 9, 3, shortMask, 0, 0})
 	e := newPair(1).ends[0]
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		e.Receive(0, 0, longModem{}, frame)
