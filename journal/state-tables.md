@@ -8,7 +8,7 @@ Readers, people, tallies, invitations, tokens, forwards and conversations each h
 
 ## What was built
 
-`internal/state` has ordered tables in the node's log. A key is an owner, a table and a name. Readers, people and tallies were first on it. [Tokens, forwards and invitations](tokens-in-tables.md) followed, and so did conversations.
+`internal/state` has ordered tables in the node's log. A key is an owner, a table and a name. Readers, people and tallies were first on it. [Tokens, forwards and invitations](tokens-in-tables.md) followed, and so did [conversations](conversations-in-tables.md), which took over the choice of what to evict.
 
 | A table's | Is | Who needs it |
 |---|---|---|
