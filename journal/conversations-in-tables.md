@@ -54,7 +54,7 @@ Friends got no local bytes, but four things went on as if they did.
 Imported rows are born before every deletion, so the import can run any number of times: on an old copy of the folder, or on notes that a friend brings weeks later. The files go once the rows are synced, and the notes of lines once the rows have copies. The notes of erasures stay, and filter the inbox.
 
 9ca07a8 could hide one of a person's two files, and an erasure then missed it. The old remedy compared the runs of the two files, which the log often cannot place. But the erasure's note has a place in the log, and so has each cursor in the hidden file. A line that came before an erasure of the other file is now erased, whatever its run.
-One case is left: the hidden file came back into use and was written afresh after the erasure, which drops its old cursors, and the log cannot place the line's run either. Nothing then orders the two, and mail is kept.
+One case is left: the hidden file came back into use and was written afresh after the erasure, which drops its old cursors, and the log cannot place the line's run either. Take a line that was read before the erasure, and one that came and was read after it. Both leave a run that nothing can place, a number in an unknown term, and a last cursor that is later than the erasure. Only their times differ, and the erasure has none. So mail is kept. Nobody has yet tried to refute that.
 
 ## Measurements
 

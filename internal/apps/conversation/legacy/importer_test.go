@@ -367,6 +367,32 @@ func TestAnErasureReachesTheFileThatAnEarlierReleaseHadHidden(t *testing.T) {
 	}
 }
 
+// The line may have come before the erasure or after it. Its file has lost the cursors that would tell, and the log its run.
+func TestLimitAHiddenLineThatNothingPlacesIsKept(t *testing.T) {
+	for _, before := range []bool{false, true} {
+		w := newTown(t)
+		check(t, w.boot(w.Wipe))
+		w.importer = nil
+		var kept *line
+		get := func() { kept = w.get("kept")[0]; kept.Run, kept.Shown = 101, true }
+		if before {
+			get()
+		}
+		erased := sent("erased", 1)
+		if w.noteErasure(nameHash("clinic"), erased); !before {
+			get()
+		}
+		w.get("another's")
+		w.emptyInbox()
+		list, used := w.copied(), w.copied()
+		list.Holds, used.Spans = []hash{kept.key()}, map[uint64]span{erased.Run: {1, 1}}
+		w.write(0, linesFile, encode(list, kept, list))
+		w.write(1, linesFile, encode(used))
+		check(t, w.boot())
+		w.shows("kept")
+	}
+}
+
 func TestAnErasureSparesWhatWasUnreadInItsOwnFile(t *testing.T) {
 	w := newTown(t)
 	lines := w.get("spared", "erased")
