@@ -86,11 +86,15 @@ func (j *judge) knowsItsPast(node int) need {
 
 // underWayAt reports whether, by a time, a row may have left for what its destination was before a loss.
 func (j *judge) underWayAt(row int, own loss, by time.Duration) bool {
-	over := own.To
+	return j.mayHaveLeft(row, own.lacksUntil()) || j.h.Unasked || j.leftBlindly(row, by)
+}
+
+// lacksUntil is the end of what a node may lack while it is half open. One on an image works on until it notices that.
+func (own loss) lacksUntil() time.Duration {
 	if own.image {
-		over = own.caughtUp
+		return own.caughtUp
 	}
-	return j.mayHaveLeft(row, over) || j.h.Unasked || j.leftBlindly(row, by)
+	return own.To
 }
 
 // toClaim lists what a row's sender needs in order to show a half-open destination that the row passes no earlier letter.
@@ -186,10 +190,10 @@ func (j *judge) outrun(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	return slices.ContainsFunc(j.lives[r.From].losses, func(own loss) bool {
 		spell := j.halfOpenSpell(r.From, own)
-		return m.offered <= own.To && slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
+		return m.offered <= own.lacksUntil() && slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
 			o := &j.messages[other]
 			blind := o.unsure && max(spell.From, o.offered) < min(spell.To, o.answered)
-			return other != row && j.s.Traffic[other].To == r.To && o.offered <= by && (o.partial > own.To || blind)
+			return other != row && j.s.Traffic[other].To == r.To && o.offered <= by && (o.partial > max(own.To, m.offered) || blind)
 		})
 	})
 }

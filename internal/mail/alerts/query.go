@@ -62,6 +62,13 @@ func (s *Sender) serveItself(now time.Duration, a *alert) bool {
 	return a.own.unsent()
 }
 
+// waitedForPast reports whether an alert began while the node was half open, and has ended, and the node is now whole with
+// nothing lost. Its own name had to wait meanwhile, so the log stands in for that name's bar.
+func (s *Sender) waitedForPast(a *alert) bool {
+	past := s.log.Past
+	return !a.ended.None() && past.HalfEra(a.number.Term) != 0 && past.Era < a.number.Term
+}
+
 // expireBarred is closeAlert for the names that have given bars. It writes a note only once the last can be shown.
 func (s *Sender) expireBarred(now time.Duration, a *alert) {
 	if !a.closed.None() && !s.log.Reached(maillog.Kept, a.closed) {

@@ -188,6 +188,11 @@ func (s *Sender) writeLetter(now time.Duration, r recipient, unhurried bool) {
 	tag, cancelled := s.door.Tag(offer), r.is(overtaken) && own || !a.ended.None() && !s.passedOn(r)
 	offer.Urgent = offer.Urgent || slices.ContainsFunc(s.heirs(a), (*alert).hurried)
 	m := s.door.Find(tag.Key())
+	if m == nil && cancelled && own && s.waitedForPast(a) {
+		r.set(barred, true)
+		a.hasBars = true
+		return
+	}
 	if m == nil && cancelled && own { // the log that would know is the one that may have lost it
 		r.setTag(tag)
 		r.verdict = letter.Unknown
