@@ -63,10 +63,10 @@ func (s *Sender) serveItself(now time.Duration, a *alert) bool {
 }
 
 // waitedForPast reports whether an alert began while the node was half open, and has ended, and the node is now whole with
-// nothing lost. Its own name had to wait meanwhile, so the log stands in for that name's bar.
+// all that it wrote since. Its own name had to wait meanwhile, so the log stands in for that name's bar.
 func (s *Sender) waitedForPast(a *alert) bool {
-	past := s.log.Past
-	return !a.ended.None() && past.HalfEra(a.number.Term) != 0 && past.Era < a.number.Term
+	era := s.log.Past.HalfEra(a.number.Term)
+	return !a.ended.None() && era != 0 && (era == s.log.Past.Vouches() || s.log.Era() < era)
 }
 
 // expireBarred is closeAlert for the names that have given bars. It writes a note only once the last can be shown.

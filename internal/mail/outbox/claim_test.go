@@ -188,6 +188,24 @@ func TestAStrandedLetterIsAbandonedOnlyForALaterOne(t *testing.T) {
 	s.claimed(&letter.Claim{Era: halfEra, Position: at(0xf00)})
 }
 
+func TestNothingIsAbandonedAsANodeComesInReachThatIsAboutToBeWhole(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 1, time.Hour)
+	s.absent = true
+	s.Wait(time.Minute)
+	s.offer(1, 1, time.Hour)
+	s.Wait(time.Minute)
+	s.drownFar(0)
+	s.absent = false
+	s.o.Reachable(s.Now, "far", true)
+	if s.Wait(leastTrial - time.Second); s.half.claim == nil || !s.half.claim.Trial {
+		t.Fatalf("%+v", s.half.claim)
+	}
+	s.outcomes("")
+	s.Wait(11 * time.Second)
+	s.outcomes("1 unknown")
+}
+
 func TestNothingIsAbandonedIfThatWouldNotHelp(t *testing.T) {
 	s := newScript(t)
 	s.deliver(letter.Position(at(10)))

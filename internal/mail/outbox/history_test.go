@@ -145,6 +145,24 @@ func TestOldLettersThatANewOneMayHavePassedNeverLeave(t *testing.T) {
 	s.outcomes("3 delivered, 1 unconfirmed, 2 unconfirmed, 1 expired, 2 expired")
 }
 
+func TestALetterOfAHalfOpenNodeIsNoOrphanThoughOlderHistoryIsLost(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	s.drown()
+	s.offer(1, 1, time.Hour)
+	s.restart()
+	s.Wait(time.Second)
+	if err := s.Log.Guard.GiveUp(s.Now, "c"); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(time.Second)
+	s.restart()
+	s.absent = false
+	if s.Wait(10 * time.Second); s.Log.Era() == 0 || len(s.items()) == 0 || !s.items()[0].Orphan.Since.None() {
+		t.Errorf("in era %d: %+v", s.Log.Era(), s.items()[:min(1, len(s.items()))])
+	}
+}
+
 func TestAKeyThatWasRepeatedWhileHalfOpenHasOneLetter(t *testing.T) {
 	t.Run("the first try was delivered", func(t *testing.T) {
 		s := newScript(t)
