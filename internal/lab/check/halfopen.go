@@ -1,7 +1,6 @@
 package check
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -11,8 +10,8 @@ import (
 
 // This file says what a node owes while it is half open: it has lost its disk, and some friend has yet to answer.
 
-// DemandsHalfOpen is false until nodes open half by default.
-var DemandsHalfOpen = os.Getenv("VOLTMESH_HALF_OPEN") != ""
+// DemandsHalfOpen says that the judge demands that mail.
+var DemandsHalfOpen = true
 
 // abandonAfter is how long a letter waits behind one that was under way at its destination's loss.
 const abandonAfter = 10 * time.Second
