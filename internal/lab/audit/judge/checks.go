@@ -83,12 +83,20 @@ const (
 	none     Excuse = ""
 	theLimit Excuse = "the limit: a node may have opened on an old image with no sign"
 	branches Excuse = "the limit: such a node's two branches could not both be kept"
+	halfOpen Excuse = "the limit: a half-open node took mail while it lacked its past"
 	outside  Excuse = "outside the assumptions: such an image together with another lost disk"
 )
 
 func limitIf(shown bool) Excuse {
 	if shown {
 		return theLimit
+	}
+	return none
+}
+
+func halfOpenIf(shown bool) Excuse {
+	if shown {
+		return halfOpen
 	}
 	return none
 }

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -125,7 +126,7 @@ func (j *judge) follow(f *fate) course {
 			if !j.stateErased(f, last, s.At) {
 				// The sure outcome of the lost branch replaces what the old image could say.
 				old := j.onImage(f.From, s.At, s.At) && j.forgetsOutcomes(f.From) || c.state == "unknown" && j.onImage(f.From, last, last)
-				j.foundIn(f, s.At, limitIf(old), statesGoForward, "%s went from %s to %s at %s", f, c.state, s.State, at(s.At))
+				j.foundIn(f, s.At, cmp.Or(limitIf(old), halfOpenIf(j.isOfRepeat(f, c.state, s))), statesGoForward, "%s went from %s to %s at %s", f, c.state, s.State, at(s.At))
 			}
 			continue
 		}
@@ -211,7 +212,7 @@ func (j *judge) checkTruth(f *fate, c course) {
 	unread := f.reads[0] == nil || j.Clients[f.To] == record.Two && f.reads[1] == nil
 	switch {
 	case (c.state == "delivered" || f.read != nil) && unread && !j.entryErased(f, j.End):
-		j.foundIn(f, j.End, none, deliveredIsRead, "%s arrived by %s, and a reader never got it", f, at(f.arrived))
+		j.foundIn(f, j.End, halfOpenIf(c.state == "unknown" && j.abandoned(f, c.settled)), deliveredIsRead, "%s arrived by %s, and a reader never got it", f, at(f.arrived))
 	case c.state == "expired" && f.read != nil && f.read.ID == f.accepted.ID:
 		j.foundIn(f, max(c.settled, f.read.At), none, expiredIsTrue, "%s expired at %s, and was read at %s", f, at(c.settled), at(f.read.At))
 	case c.state == "unknown":

@@ -76,6 +76,48 @@ func (j *judge) outrun(f *fate) bool {
 	})
 }
 
+// startedAgain returns the loss after which, by a time, a half-open sender took a repeat for a new message, as it lacked the
+// earlier tries.
+func (j *judge) startedAgain(f *fate, by record.Time) (after loss, found bool) {
+	for _, l := range j.losses[f.From] {
+		if c, ok := f.firstRepeatAfter(l); ok && c.Partial && c.Begun <= by {
+			after, found = l, true
+		}
+	}
+	return after, found
+}
+
+// firstRepeatAfter returns the first call that was accepted after a loss, if an earlier one may have been before it.
+func (f *fate) firstRepeatAfter(l loss) (_ record.Call, found bool) {
+	i := slices.IndexFunc(f.Calls, func(c record.Call) bool { return c.Begun > l.to && c.Status == http.StatusAccepted })
+	if i < 0 || f.taken > l.to {
+		return record.Call{}, false
+	}
+	return f.Calls[i], true
+}
+
+// isOfRepeat reports whether a state is that of such a repeat, and agrees with the one before. A cursor must have been warned.
+func (j *judge) isOfRepeat(f *fate, before string, s record.State) bool {
+	_, again := j.startedAgain(f, s.At)
+	both := []string{before, s.State}
+	return again && (s.Warned || j.forgetsOutcomes(f.From)) && !(slices.Contains(both, "delivered") && slices.Contains(both, "expired"))
+}
+
+// repeatedBehind reports whether a letter was outrun, and by a time a repeat had given it a place behind another.
+func (j *judge) repeatedBehind(f, ahead *fate, by record.Time) bool {
+	return j.outrun(f) && slices.ContainsFunc(f.Calls[1:], func(c record.Call) bool {
+		return c.Begun <= by && ahead.taken <= c.Done && (c.Status == http.StatusAccepted || c.Doubtful())
+	})
+}
+
+// leavesOut reports whether an acknowledgement does not name an earlier read. A bare client's names only what it was last
+// shown, and a half-open node shows it nothing from before the loss.
+func (j *judge) leavesOut(a record.Ack, r record.Read) bool {
+	return j.Clients[a.Node] == record.Bare && slices.ContainsFunc(j.losses[a.Node], func(l loss) bool {
+		return !l.image && r.At <= l.to && l.to < a.At && a.At <= l.opens+readWithin
+	})
+}
+
 // since is when the past begins that a letter depends on at its sender.
 func (f *fate) since() record.Time {
 	if f.accepted != nil && f.accepted.Partial {

@@ -2,19 +2,21 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
 )
 
+// drownedSender wipes a at 10 s. Its second friend is dark until 150 s.
+func drownedSender(s script) script {
+	s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
+	s.cut("a", "e", 9, 150)
+	s.restart("a", 10, "wipe")
+	return s
+}
+
 func TestAHalfOpenNode(t *testing.T) {
-	// The sender a is wiped at 10 s, and its second friend is dark until 150 s.
-	drownedSender := func(s script) script {
-		s.Links = append(s.Links, record.Link{A: "a", B: "e", KbitS: 80})
-		s.cut("a", "e", 9, 150)
-		s.restart("a", 10, "wipe")
-		return s
-	}
 	partial := func(l letter) letter {
 		l.first().Partial = true
 		return l
@@ -42,6 +44,44 @@ func TestAHalfOpenNode(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("it %s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestWhatARepeatAtAHalfOpenSenderExcuses(t *testing.T) {
+	// The letter is from before the loss, and is repeated at 30 s.
+	repeated := func(l letter) letter {
+		l.Letters[l.i].Keyed = true
+		l.call(30, 202, l.id()).Letters[l.i].Calls[1].Partial = true
+		return l
+	}
+	warned := func(l letter) { l.States[len(l.States)-1].Warned = true }
+	outrun := func(s script, at float64) {
+		later := s.send(at, 999)
+		later.first().Partial = true
+		later.deliver(at + 1)
+	}
+	for name, c := range map[string]struct {
+		write   func(s script, l letter)
+		check   Check
+		excused bool
+	}{
+		"an outcome again, after a warning": {func(_ script, l letter) { warned(repeated(l.deliver(2)).state(31, "delivered")) }, statesGoForward, true},
+		"one with no warning":               {func(_ script, l letter) { repeated(l.deliver(2)).state(31, "delivered") }, statesGoForward, false},
+		"one with no repeat":                {func(_ script, l letter) { warned(l.deliver(2).state(31, "delivered")) }, statesGoForward, false},
+		"the opposite outcome":              {func(_ script, l letter) { warned(repeated(l.deliver(2)).state(31, "expired")) }, statesGoForward, false},
+		"pending again":                     {func(_ script, l letter) { repeated(l.deliver(2)).query(31, 200, "pending") }, sentAgrees, true},
+		"pending once the node is whole":    {func(_ script, l letter) { repeated(l.deliver(2)).query(190, 200, "pending") }, sentAgrees, false},
+		"the place of the repeat":           {func(s script, l letter) { outrun(s, 25); repeated(l).deliver(31) }, inOrder, true},
+		"a place after that":                {func(s script, l letter) { outrun(s, 35); repeated(l).deliver(37) }, inOrder, false},
+	} {
+		s := newScript()
+		drownedSender(s)
+		c.write(s, s.send(1, 999))
+		r := Judge(s.Network)
+		broken := slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Check == c.check })
+		if broken == c.excused || c.excused && !strings.Contains(r.Verdict(1), string(halfOpen)) {
+			t.Errorf("%s:\n%s", name, r.Verdict(9))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -83,7 +84,8 @@ func (j *judge) checkOrder() {
 			newest[s] = f
 		} else if j.placed(f) < ahead.taken {
 			own := f.From == f.To && j.onImage(f.To, f.taken, r.At)
-			j.foundIn(f, r.At, limitIf(own || j.repeatedOnImage(f) || r.Recovered && j.explainsOrder(f, r.At)), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
+			image := limitIf(own || j.repeatedOnImage(f) || r.Recovered && j.explainsOrder(f, r.At))
+			j.foundIn(f, r.At, cmp.Or(image, halfOpenIf(j.repeatedBehind(f, ahead, r.At))), inOrder, "%s was read at %s, after letter %d", f, at(r.At), ahead.index)
 		}
 	}
 }
@@ -165,11 +167,14 @@ func (j *judge) checkShown(l record.Listing, whole bool, reads []record.Read, ac
 			asked = max(asked, a.Reads)
 		}
 	}
+	named := func(i int) bool {
+		return slices.ContainsFunc(acks, func(a record.Ack) bool { return a.OK && a.At < l.Begun && a.Reads > i && !j.leavesOut(a, reads[i]) })
+	}
 	excuse := limitIf(j.onImage(l.Node, l.Begun, l.At))
 	for i, r := range reads {
 		switch f, listed := j.byDigest[r.Digest], slices.Contains(l.IDs, r.ID); {
 		case f == nil || f.reads[0] == nil || f.reads[0].At != r.At:
-		case i < freed && listed && !j.forgottenAtAllEnds(f, l.At):
+		case i < freed && listed && named(i) && !j.forgottenAtAllEnds(f, l.At):
 			j.foundIn(f, l.At, excuse, acksSurvive, "%s was shown at %s, and had been freed by %s", f, at(l.At), at(freedAt))
 		case whole && i >= asked && r.At < l.Begun && !listed && !j.entryErased(f, r.At):
 			j.foundIn(f, l.At, excuse, unreadSurvives, "%s was not listed at %s, and had been read at %s", f, at(l.At), at(r.At))

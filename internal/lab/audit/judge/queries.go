@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -34,7 +35,9 @@ func (j *judge) checkSaid(f *fate, begun record.Time, said record.State) {
 	_, lost := j.lost(f.From, f.taken, said.At)
 	shown := said.State == "pending" || j.said(f, said.State) != never || said.State == "unconfirmed" && lost || j.stateErased(f, said.At, j.End)
 	if takenBack || !shown || said.To != f.To {
-		j.foundIn(f, j.End, limitIf(j.onImage(f.From, begun, said.At)), sentAgrees, "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
+		l, again := j.startedAgain(f, said.At)
+		ofRepeat := again && begun <= l.opens && !record.Final(said.State) && said.To == f.To
+		j.foundIn(f, j.End, cmp.Or(limitIf(j.onImage(f.From, begun, said.At)), halfOpenIf(ofRepeat)), sentAgrees, "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
 	}
 }
 

@@ -41,7 +41,7 @@ func (r Result) Verdict(examples int) string {
 	for kind := range kinds {
 		list(&b, "Broken, "+kind.String(), r.Findings, examples, func(f Finding) bool { return f.Kind == kind })
 	}
-	for _, excuse := range []Excuse{theLimit, branches, outside} {
+	for _, excuse := range []Excuse{theLimit, branches, halfOpen, outside} {
 		list(&b, "Counted apart, "+string(excuse), r.Apart, examples, func(f Finding) bool { return f.Excuse == excuse })
 	}
 	return b.String()
