@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A follower reads the clinic's inbox with a cursor that outlasts its disk. With a name, the node keeps its cursor instead.
@@ -202,6 +204,11 @@ func TestAHalfOpenNodeFreesNothingThatAnAbsentReaderNeeds(t *testing.T) {
 	})
 }
 
+func formatFiveNote(p mail.Person) mail.Note {
+	data := wire.AppendMillis(binary.BigEndian.AppendUint64(nil, uint64(p.Tray)), 0)
+	return mail.Note{Key: mail.PeopleNotes.Of(p.Name), Data: append(data, p.Name...)}
+}
+
 func TestAPersonsMailWaitsUntilSheIsRenewedOrTheNodeIsWhole(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := halfOpenTowns(t, seed)
@@ -216,7 +223,11 @@ func TestAPersonsMailWaitsUntilSheIsRenewedOrTheNodeIsWhole(t *testing.T) {
 		names := []string{"ana", "ben", "cy"}
 		for i, name := range names {
 			call(func(n *node.Node, now time.Duration, done func(error)) {
-				n.People().Add(now, mail.Person{Name: name, Tray: mail.Tray(100 + i)}, done)
+				if person := (mail.Person{Name: name, Tray: mail.Tray(100 + i)}); seed == 2 { // as an upgraded node has them
+					n.ChangeNotes(now, nil, []mail.Note{formatFiveNote(person)}, done)
+				} else {
+					n.People().Add(now, person, done)
+				}
 			})
 		}
 		w.drownClinic("c3")
@@ -264,5 +275,45 @@ func TestARestartBeforeTheLossHoldsUpNobodyThoughItsRecordIsDark(t *testing.T) {
 		w.opensHalf("clinic")
 		w.write(0, "m2")
 		reader.has("m1", "other", "m2")
+	})
+}
+
+func TestAnAbandonedEntryIsMarkedIfTheMailThatPassedItIsLost(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		reader := &follower{towns: w}
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		reader.has("m1")
+		w.each(w.Kill, "c1", "c2")
+		w.Run(time.Minute)
+		underWay := w.write(0, "m2")
+		for w.Node("clinic").Status().Mail.Unread < 2 {
+			w.Run(100 * time.Microsecond)
+		}
+		w.each(func(friend identity.Name) { w.Cut("home", friend) }, "h1", "h2", "h3")
+		w.Run(5 * time.Second)
+		w.Kill("c3")
+		w.restart("clinic", w.Wipe)
+		w.each(w.Start, "c1", "c2")
+		w.opensHalf("clinic")
+		w.each(func(friend identity.Name) { w.Restore("home", friend) }, "h1", "h2", "h3")
+		w.write(0, "m3")
+		reader.has("m1", "m3")
+		w.become(0, "unknown", underWay...)
+
+		w.each(w.Kill, "c1", "c2")
+		w.restart("clinic", w.Wipe)
+		w.Start("c3")
+		for _, friend := range []identity.Name{"c1", "c2"} {
+			if err := w.GiveUp("clinic", friend); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.opens("clinic")
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			if messages, _, err := n.Inbox(now, reader.cursor, 9); len(messages) != 1 || !messages[0].Recovered {
+				t.Errorf("after m3, the reader gets %+v: %v", messages, err)
+			}
+		})
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
@@ -31,6 +32,11 @@ func (s *Store) HearOld(logged maillog.Record) {
 			s.old.apply(logged, r)
 		}
 	}
+}
+
+// InheritOld is HearOld for a record of an earlier format. See [Store.Inherit].
+func (s *Store) InheritOld(logged maillog.Record, owner mail.Tray, table TableID, name string, value []byte) {
+	s.old.inherit(logged.Mark, logged.Home, key{owner, table, name}, value)
 }
 
 // Dormant returns the Reserved rows from before the loss whose names begin with that of a key, as far as they are in hand

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/state"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -58,6 +59,15 @@ func (a *Annex) handOver(to *state.Store, class mail.NoteKey, convert func(mail.
 			to.Inherit(p.mark, p.home, r.owner, r.table, r.name, r.value)
 		}
 		a.remove(key)
+	}
+}
+
+// HandOverOld gives a half-open store the person whom a record from before the loss names, if any, so that she can be renewed.
+// Such a note was only ever replaced, never dropped.
+func HandOverOld(record maillog.Record, to *state.Store) {
+	if p, data, ok := parsePiece(record); ok && p.key.Class() == mail.PeopleNotes {
+		r := personRow(mail.Note{Key: p.key, Data: data})
+		to.InheritOld(record, r.owner, r.table, r.name, r.value)
 	}
 }
 

@@ -128,7 +128,7 @@ func (in *Inbox) recovered(v *verdict, brought, reader, acked *feed.Trail) bool 
 		return !brought.Predates(in.log) || reader.Passed(in.log, &later) || acked.Passed(in.log, &later)
 	}
 	return slices.ContainsFunc(d.by, had) || d.forgotten && v.Key.Less(mark.Max(acked.Ceiling(), in.goneTo)) ||
-		!reader.KnownFrom(in.log, v.Key) || !acked.KnownFrom(in.log, v.Key)
+		!reader.KnownFrom(in.log, v.Key) || !acked.KnownFrom(in.log, v.Key) || reader.MayHaveOutrun(in.log, v.Key)
 }
 
 // isOfThisBoot reports whether a letter was written since the node started, and has not been missing. Whatever a reader
