@@ -10,9 +10,6 @@ import (
 
 // This file says what a node owes while it is half open: it has lost its disk, and some friend has yet to answer.
 
-// DemandsHalfOpen says that the judge demands that mail.
-var DemandsHalfOpen = true
-
 // abandonAfter is how long a letter waits behind one that was under way at its destination's loss.
 const abandonAfter = 10 * time.Second
 
@@ -21,7 +18,7 @@ func (j *judge) waysToDeliver(row int, toAccept bool) [][]need {
 	r := j.s.Traffic[row]
 	from, to := &j.lives[r.From], &j.lives[r.To]
 	ways := [][]need{j.toDeliver(r, toAccept)}
-	if !DemandsHalfOpen || r.From == r.To || slices.ContainsFunc(slices.Concat(from.losses, to.losses), func(own loss) bool { return own.image }) {
+	if r.From == r.To || slices.ContainsFunc(slices.Concat(from.losses, to.losses), func(own loss) bool { return own.image }) {
 		return ways
 	}
 	always := []need{j.path(r.From, r.To), clearOf(from.failing, to.full, to.unread)}

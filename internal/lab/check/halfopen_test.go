@@ -9,9 +9,6 @@ import (
 
 // drowned is a line of four, in which node 2 starts on an empty disk at 62 s. Its friend 3 is off from 59 s until that time.
 func drowned(t *testing.T, until float64) run {
-	before := DemandsHalfOpen
-	DemandsHalfOpen = true
-	t.Cleanup(func() { DemandsHalfOpen = before })
 	r := line(4)
 	r.h.End = sec(400)
 	r.outage(scenario.Kill, 3, 59, until)
