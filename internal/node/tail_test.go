@@ -52,3 +52,25 @@ func TestAQuestionThatDiesWithARelayIsRepeatedBeforeItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestAFriendsPauseIsNotTakenForAShortageOfProcessors(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		links := []sim.Link{cable(nth(0), "sleepy", 5*ms, 2000)}
+		for i := range 6 {
+			links = append(links, cable(nth(i), nth(i+1), 10*ms, 250))
+		}
+		net := settled(t, seed, links...)
+		wait := func() time.Duration {
+			net.Run(time.Second)
+			return timeLetter(net, nth(0), nth(6), 700, func() {})
+		}
+		_, calm := wait(), wait()
+		net.Pause("sleepy")
+		net.Send(nth(0), offer("sleepy", 1))
+		net.Run(2 * time.Second)
+		net.Resume("sleepy")
+		if after := wait(); after > calm+50*ms {
+			t.Errorf("a letter took %v before the pause, and %v after it", calm, after)
+		}
+	})
+}

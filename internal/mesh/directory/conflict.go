@@ -91,7 +91,7 @@ func (c *clerk) noteAsked(id wire.ID, e entry) {
 // on more pages than a node has anchors, as one that has just moved is too. Their nearest and farthest are asked for its record.
 // Each call of the roll does so for one name at most.
 func (c *clerk) crossCheck(now time.Duration) {
-	for len(c.unchecked) > 0 && !c.busy(now) {
+	for len(c.unchecked) > 0 && !c.Busy(now) {
 		id := c.unchecked[0]
 		c.unchecked = c.unchecked[1:]
 		pages := slices.DeleteFunc(c.listedBy(id), func(landmark wire.ID) bool { return c.relay.Fields.Limit(landmark) != field.Limit{} })
