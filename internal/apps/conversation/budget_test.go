@@ -120,7 +120,7 @@ func TestMemoryIsNotUnderstated(t *testing.T) {
 		w := newTown(t, sim.Options{}, clinic)
 		w.shelf.budget.copies = 0
 		w.importLines(count, kind)
-		stated, with := w.shelf.total.history.memory, heap()
+		stated, with := w.shelf.total.stored.amount.memory, heap()
 		w.shelf.books, w.shelf.active = nil, nil
 		inBook, inTables := with-heap(), int64(w.shelf.tables.Memory())
 		if t.Logf("a %s line takes %d bytes in the book and at most %d in the tables, and counts as %d", kind, inBook/count, inTables/count, stated/count); stated < inBook+inTables || stated > 2*(inBook+inTables) {

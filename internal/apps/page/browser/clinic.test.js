@@ -237,7 +237,7 @@ test("an alert goes to a list, shows who has it and who has not, and is not doub
 
 test("after a lost disk the page says what is missing, and shows what still waits", async () => {
   const farm = await open("farm", phone);
-  await see(farm, "#missing", "lost with the node's disk", "sent messages that friends have copies of");
+  await see(farm, "#missing", "lost with the node's disk", "whatever friends have copies of");
   await see(farm, "#welcome .others", "1 message");
   await inspect(farm, "clinic-lost-disk");
   await farm.locator("#welcome .others").click();
