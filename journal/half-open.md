@@ -1,11 +1,11 @@
 # The half-open node, and roles
 
-This entry is a design. [Its model](../internal/lab/floodmodel/README.md) has the 14 rules, which are cited here by number. Of all this, only the fix under "A dead friend" is built.
-Measured figures are from the simulator. Sizes are worked out from today's encoders.
+[The model](../internal/lab/floodmodel/README.md) has the 14 rules, which are cited here by number. The half-open node is built, and roles are only designed.
+Figures are from the simulator, unless they name real processes.
 
 ## The problem
 
-A flood takes a clinic's node and a few of its friends. The replacement waits for every friend, so it sends and receives nothing until its owner gives the dead ones up.
+A flood takes a clinic's node and a few of its friends. The replacement waited for every friend, so it sent and received nothing until its owner gave the dead ones up.
 In a simulated flood of 1,000 nodes, 56 of 71 replacements had such a **dark** friend, with 3.3 of ten on average, and p99 was "never". One friend that was only cut off held up a hurricane's resume for 57 s.
 
 The wait has a reason. An old entry may be unread, or its acknowledgement may be at the dark friend. Showing it risks a double, and showing later mail first risks the order.
@@ -128,82 +128,57 @@ Each point begins with the belief that proved wrong.
 
 Rules that were left out since no run needs them: a mark of twins that bars a claim, a separate rule for refusals while half open, and a closing record for every sender.
 
-## Records and fields
+## The log
 
-A mark takes 7 to 8 bytes in a node's first term and 14 to 15 later, or 1 to 2 beside one of the same boot. A term takes 8. The numbers below are reserved.
+### A half-open era is a log of its own
 
-### On the wire
+The plan gave the copier and the catch-up one log, whose old batches no user would get. It proved simpler to keep two.
+A half-open term is an ordinary term whose log has only the batches since the loss. So the copier, the levels and every user work as before, and the catch-up stays in its first stage beside them.
+At the end, `Choose` runs once for the whole terms and once for each half-open era, and joins the results. Holes, forks and images within a half-open era thus needed no new rule. An era with a lower number than the last whole term is a late tail, as any other.
 
-| What | Where | Bytes | When | 0c78beb7 |
-|---|---|---|---|---|
-| Position of `Last` | Field 0x58 of an answer's first `Taken` | 9 to 17 | Each receipt | Skips it. A receipt without one leaves the name with no position. |
-| The same, as a place only | Field 0x59, if the request's `Heard` was taken in this boot and term | 3 to 5 | Instead, for all but a sender's first in each boot | Skips it. |
-| Wait for history | A datagram 0x28: the era, a reason, and the request's serial | 11 to 13 | In place of any answer, to a sender with no good claim | Skips it, and sees a closed node. It is no answer, as that would let letters leave. |
-| Claim | An item of a new kind. Field 0x5a is the position, and 0x5b the abandoned letters, as a set of at most four runs. The request names the era. | 1, and 9 to 17 until the first receipt. 12 to 20 more for an abandoned run. | Each request to a half-open node | Never gets one. |
-| Never taken | Flag 0x5c on `OtherEra` | 3 | Once whole, for the node's own half-open era | Never has such a letter. |
-| Floor of one term | A keeper's verb, with a mark | 16 | A half-open trim | Skips it and drops nothing, so it may fill up. Never send it `Drop`. |
-| Read mark | After the fields of the verb `Mark`: a position, whether it covers earlier terms, up to 64 senders of 4 bytes, and a MAC of 8. The keeper returns the latest in its answer. | 11 or more | At most each minute, if the log has changed | Skips it. Fewer senders flow, and nothing is wrong. |
-| Role | A notice: name, generation, members and former members, signed | About 80, and the names | When it changes | Skips it, and knows no such name. |
-| Role's letter | The role in the trailer. Flag 0x5d on a question and its answer says "for a role". Flag 0x5e on a cancel and a refusal says "the message has failed". | The name and 2; 3 for a flag | Role mail | Does not return 0x5d, and is passed over. Its refusals count. |
+A keeper holds one term and one `Safe` mark, and a half-open term replaces both. So it carries all that the friends in reach had said. A friend that answers later with anything else is **barred** from copies.
+The first idea was to begin a further term for each such friend. But each term costs a pause, and a place in every cursor. Now that happens only if fewer than two others take copies.
 
-So a text with its receipt costs 3 to 5 bytes more, and no frame. Its outcome's copies grow by 15 bytes each at most. An idle node sends nothing more.
-The radio work may prefer to fold the place into the head of a short answer, where it could replace `Proof`: a position under a MAC shows an old disk as well as that does.
+Terms with no order always begin a new era once the node is whole. That makes `unordered-is-gap` part of "has lost history". Friends now tell every catch-up their time of day, so that a wrong clock seldom causes it.
 
-### In the log
+### Becoming whole
 
-| Kind | What | Bytes | `Judges` |
-|---|---|---|---|
-| The outbox's outcome | Gains the position, and a flag for abandoned | 8 to 16 | |
-| 0x90 | For one name: the last number, its position or "not known", and abandoned runs. It is written when a trim or the ledger drops the outcome that had them. With no name, it says that some were forgotten, so that no name may claim "none". | The name and 16 to 32 | No |
-| 0x91 | A sender, and the letters that are never listed. It is in the batch of the entry that passes them, and is always live. | The name and 11 to 19 | Yes |
-| 0x92 | An early sender, and the position that a reader needs. It is in the batch of its first entry, and dead once the node is whole. | The name and 9 to 17 | Yes |
-| 0x93 | The page's place. Only the last is live. | 8 to 16 | No |
-| 0x98 | A role's letter is bound: number, member, era | The name and 10 to 25 | No |
-| 0x99 | A member has refused it: number, member, whether it has noted the failure | The name and 10 to 18 | No |
-| 0x9a | At a member: a refusal that ends the message | As `kindRefused` | Yes |
+| Option | Verdict |
+|---|---|
+| The plan: propose a term that keeps the half-open ones "whole", and let new users take over beside the old | Not built. Such a term cannot say where those end, so a later loss of their tail would not show. |
+| Pause, ask all friends again, and end as any catch-up does | Built first. It failed with friends that are on only in turn, and took a round trip more. |
+| The same, but only friends in reach store the new term | No. `without/term-at-every-friend` in the model of mail shows a void entry coming back. |
+| **Pause, keep the answers, and rule once. If a friend is off, open half again in a term that carries the ruling to it.** | Every friend stores the ruling, as the model demands. The last term adds only batches that the node's own disk has all of. No model has that last step. |
 
-None needs a commit or a sync of its own, as each joins a batch that is written anyway, or can wait for the next. A claim may be checked against an acknowledgement that is not yet safe, since the entry becomes safe only after it.
-A position must name the boot, so it stays true if copies are ever sent before the node's own sync.
+Before a pause the log drains for up to 2 s, so that no call is left in doubt. With links of a few milliseconds the pause took 20 to 140 ms.
 
-An upgraded outbox knows which names it has written to only if it has never dropped an outcome. Otherwise it writes the nameless 0x90. Alerts need the same care, as their receipts are not in the ledger.
+### Mail first
 
-**A half-open term** is a sealed `past.Term` with a flag, the terms that it follows (8 bytes each), and the dark friends. It keeps nothing and makes nothing void.
-A keeper holds only one term and one `Safe` mark, and a later one replaces each. So this record must carry the last whole term, each `Safe` mark that was heard, and any doubt. It must be above a friend's term before that friend takes copies. Its `State.Era` and the published era stay the old one.
-To a keeper on 0c78beb7 it is a term like any other.
+A catch-up that is only slow opens half too. It first fetches the last 32 KiB or so at each friend, which have the acknowledgement, and the rest in the log's order, since a disk can drop only its front.
+Opening half first began every session anew. On a link of 64 kbit/s, up to 128 KiB then crossed twice, ahead of the new mail. Now the sessions go on.
 
-**A cursor** gains a third series for early entries, and a flag on each position that was made while half open. Such a position covers only its own term. Each takes up to 25 bytes. A cursor of 0c78beb7 is one with neither. An unknown term in a cursor must raise a half-open node's term, and not close it.
+### What is not built
 
-## The plan
+- **Trims while half open.** The keeper's part is small: a verb that drops one term's batches from its index, with no change to its label. The danger is in the users. A trim drops each record that only ends an earlier one, since that goes too. In a half-open log the earlier one may be hidden, and stay. Each user must first carry such records. The node's disk must also move the fetched batches out of the way.
+- **Deleting the reprieves.** The plan took them for needless, as a catch-up no longer stops new mail. But it still hides the past. Without the respite, giving up a slow friend would have no effect. Without `putsOff`, one given-up friend's return would hide the past until all others were back. `unparted` still spares a wait for a card that was removed during the catch-up.
+- **Read marks at every friend,** and a letter's key that names its term.
+- **Roles.** They need a notice with the members and former members, three kinds of record, and two flags on the wire. First the notice and the command, then binding and moving with a new number for each member, then rules 13 and 14.
 
-Each step leaves main right. Until step B3, no node ever opens half, and the switch for that is set only by tests. A, B and C can go side by side.
+## Results
 
-**A. Claims** (`letter`, `outbox`, `inbox`)
+| Case | Before | Half open |
+|---|---|---|
+| `flood`, 1,000 nodes, 180 s, seed 1, no give-up | p99 never | No violation. p99 401 ms, 99.61% within 2 s, slowest resume 10.5 s. |
+| Real processes: a clinic and two of its four friends drown under load, and it is restored from a backup | It waits for a give-up | Mail flows both ways after 10.1 and 10.2 s. It is whole 2 s after the two are back. |
+| Real processes: a node that carries 1 MB of pouches loses its disk, at 64 kbit/s | 88 s | It reads new mail after 10.5 s. |
 
-1. Positions in receipts and outcomes, and 0x90. Land this first: a town needs receipts with positions before any claim is of use.
-2. The datagram 0x28, the claim and `waiting_for: history`, against a scripted destination. Rule 5. An era may now go down, so check each `<` on eras in `answer.go` and `era.go`.
-3. The inbox admits by acknowledgement, answers only for its own terms, and leaves riders and pouches with no claim unanswered. "Never taken" uses `takeBack`.
-4. Abandoning, and 0x91. A closed entry becomes a refusal with `noEra`, which already answers `unknown`.
-5. The half-open sender, rules 9 and 10. It holds `Oldest` back until a destination is crowded, as for an outrun letter. The merge uses `dropTwins` and `stand`.
+The search found three faults in the log's part:
 
-**B. The log** (`past`, `copies`, `keeper`, `maillog`, `mailbox`)
+- A node whose disk had failed opened half with its term only at friends. After a restart it could not say that a letter was never taken. The node's own disk now has the term first.
+- A friend that had been given up was the only one in reach, so the node stayed closed. Such a friend is now asked again.
+- Two half-open eras had no order because of a wrong date, and that date then gave an old entry its age. No date counts between such eras.
 
-1. The term's new fields, and `Follows` in place of each comparison. `Had` is false across a half-open term, and `Everywhere` is false until the node is whole.
-2. The guard's phase `halfOpen`, in which the catch-up and the copier share the sessions. Old batches are stored but given to no user, except that the inbox is told the acknowledgement. Tickets and cursors of other terms no longer close the node. No `Refill` and no `Drop`. A restart stays half open.
-3. Becoming whole: `Choose` as today, with the half-open terms kept whole. New users replay the log beside the old ones, and take over in one step. Then open half after 10 s. That must wait for A1 to A5, C1 and C2.
-4. A restore that waits for former friends is half open in the same way, with a dark friend that has no name. Its new mail flows as soon as one present friend takes copies.
-5. Fetch the newest batches first, and open before the rest has come. The rules hold with any part in hand. Evictable batches come last.
-6. The floor of one term. Until then a half-open node does not trim. Delete `returned.go` and the reprieves.
-
-**C. Readers, applications and judges** (`feed`, `state`, `apps`, `api`, `lab`)
-
-1. Cursors with a position for each half-open term. Old ids and conversations get 503, and lists say that they are partial.
-2. Rule 11, by each row's birth. While half open, free nothing on behalf of named readers and forwards, as some may be dark.
-3. The status, the page and the outbox say who waits for what. The judges demand the flow of `shouldFlow`, and the search draws friends that never return, and second losses.
-4. Rules 7 and 8, with 0x92 and 0x93. Then measure the share that flows, and decide on marks at every friend.
-
-**D. Roles** need none of this, and can follow C: the notice and the command, then binding and moving with a new number for each member, then rules 13 and 14.
-
-The promises change in three places. Promise 8's 503 covers only the past. `unknown` gains the abandoned letter. And after a sender's loss, old mail that new mail has passed fails, where today both wait.
+A wait for former friends is half open too, so new mail passes it. The past still waits for the owner's give-up. The search's owners make none, so it still counts such seeds as failures: 6 of the 9 that were tried.
 
 ## A dead friend
 
@@ -221,4 +196,3 @@ A real answer would have let letters leave. Senders on 0c78beb7 skip the reply, 
 
 That is what giving the friends up achieved, so the dead friends themselves cost next to nothing. The stretch had presumably come from mail that followed the beacons' trails.
 The second column also has that day's other changes. At 400 nodes two builds that were minutes apart, without and with the reply, had 163 bytes and 41, and the second had no beacon.
-The datagram 0x28 must end a suspicion in the same way.
