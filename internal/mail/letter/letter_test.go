@@ -20,8 +20,8 @@ func (q *Request) encode() []byte {
 	for _, d := range q.Drafts {
 		b = d.Append(b)
 	}
-	if q.LeftAt != 0 {
-		b = (&Request{LeftAt: q.LeftAt}).AppendTail(b)
+	if q.LeftAt != 0 || q.Rated && q.Stamp == 0 {
+		b = (&Request{LeftAt: q.LeftAt, Rated: q.Rated}).AppendTail(b)
 	}
 	if q.Stamp != 0 {
 		b = q.AppendTail(b)
