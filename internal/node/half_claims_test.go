@@ -71,3 +71,19 @@ func TestACarriedLetterThatWasOutrunExpiresWhileAnotherWaitsForItsDeadline(t *te
 	w.become(10*time.Minute, "expired", ids[0])
 	w.reads(resumption, "m3")
 }
+
+func TestAnAlertsOwnNameWaitsWhileHalfOpenAndThenExpires(t *testing.T) {
+	w := halfOpenTowns(t, 1)
+	w.Run(5 * time.Second)
+	w.Kill("h3")
+	w.restart("home", w.Wipe)
+	w.opensHalf("home")
+	w.startAlert(mail.Alert{ID: "a", Key: "a", Body: []byte("a"), Deadline: 10 * time.Second, Names: []identity.Name{"home"}})
+	w.Run(time.Minute)
+	w.Start("h3")
+	w.opens("home")
+	w.Run(resumption)
+	if a, err := w.alert("a"); err != nil || a.Recipients.All()[0].Reason != mail.Expired || len(w.Inbox("home")) != 0 {
+		t.Errorf("%+v, %v", a.Recipients.All(), err)
+	}
+}
