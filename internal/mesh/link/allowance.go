@@ -78,7 +78,7 @@ func (s *Set) airWait(to Endpoint, air time.Duration) time.Duration {
 	if owed == 0 {
 		return 0
 	}
-	return max(0, owed+min(0, to.Transport().earning(air)-AllowanceSpan))
+	return max(0, owed+min(0, to.Transport().earning(air+s.trainAir(to))-AllowanceSpan))
 }
 
 // frameWait is how long until a frame may go that has so many bytes of a parcel. Mail to one friend does not keep another from linking.

@@ -40,8 +40,9 @@ const (
 )
 
 // linesUp reports whether a train needs a list. Two nodes take turns without one, unless either has a backlog.
+// Where airtime is limited, one collision can cost minutes.
 func (s *Set) linesUp(m *medium) bool {
-	return m.stations() > 2 || len(m.lineup.waiting) > 1 || s.anyOn(m, (*Link).backlogged)
+	return m.Airtime > 0 || m.stations() > 2 || len(m.lineup.waiting) > 1 || s.anyOn(m, (*Link).backlogged)
 }
 
 func (s *Set) anyOn(m *medium, is func(*Link) bool) bool {
@@ -80,7 +81,7 @@ func (m *medium) turnInLine() (at time.Duration, listed bool) {
 // passAt is when the node must send, even with nothing to say, since others wait behind it. A reply may be ready by then.
 func (s *Set) passAt(m *medium) time.Duration {
 	u := &m.lineup
-	if at, listed := m.turnInLine(); listed && u.waiting[len(u.waiting)-1] != u.self && m.runsTrains() {
+	if at, listed := m.turnInLine(); listed && u.waiting[len(u.waiting)-1] != u.self && m.Airtime == 0 { // a limit is not spent on that
 		return at + leastReplyWait
 	}
 	return wire.Never
@@ -144,7 +145,7 @@ func (s *Set) hearLineup(m *medium, frame []byte) {
 
 func (s *Set) drawPlace(m *medium) {
 	if u := &m.lineup; len(u.waiting) > 0 {
-		u.cutsIn, u.lateBy = s.random.Float64()*float64(m.stations()) < cutsInARound, s.random.Float64()
+		u.cutsIn, u.lateBy = s.random.Float64()*float64(m.stations()) < cutsInARound && m.stations() > 2, s.random.Float64()
 	}
 }
 

@@ -47,8 +47,16 @@ const (
 	carFraming = 2 + bareShortPacket + ackSpan/8
 )
 
-// runsTrains is false where airtime is limited, since the host counts that only as a frame leaves.
-func (m *medium) runsTrains() bool { return m.Airtime == 0 && m.endpoint != nil }
+// runsTrains is false of an uplink, where each packet has its own addressee.
+func (m *medium) runsTrains() bool { return m.endpoint != nil }
+
+// trainAir is what the turn's frame so far will take of a limit on airtime. The host counts that only as it leaves.
+func (s *Set) trainAir(to Endpoint) time.Duration {
+	if m := s.mediumOf(to); m != nil && m.train.state == leaving {
+		return m.OnAir(trainFront + m.train.size)
+	}
+	return 0
+}
 
 // room is what is left of the turn's frame, if two more stations join the line.
 func (m *medium) room() int {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mesh/link"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 func TestADateCrossesBetweenAnyTwoClocks(t *testing.T) {
@@ -16,7 +15,7 @@ func TestADateCrossesBetweenAnyTwoClocks(t *testing.T) {
 		for _, ours := range clocks {
 			for _, age := range []time.Duration{-3 * time.Millisecond, 0, time.Minute, 2 * time.Hour} {
 				sent, got := Packet{MadeAt: theirs - age}, Packet{}
-				got.readOptions(wire.NewReader(wire.AppendBytes(nil, sent.appendOptions(nil))))
+				got.readOptions(sent.appendOptions(nil))
 				if got.redate(ours, theirs-ours, true); got.MadeAt != ours-age {
 					t.Errorf("from %s to %s, %s became %s", theirs, ours, age, ours-got.MadeAt)
 				}

@@ -92,6 +92,11 @@ func (w *speller) packet(b []byte) []byte {
 
 // appendFront encodes all that comes before the addresses.
 func (p *Packet) appendFront(b []byte, hops int, options []byte) []byte {
+	if p.thin {
+		if brief, ok := p.appendBrief(b, hops, options); ok {
+			return brief
+		}
+	}
 	b = append(b, p.kindByte()|wire.Bit(p.Upkeep, upkeepBit)|wire.Bit(p.Congested, congestedBit)|wire.Bit(p.near, nearBit)|
 		wire.Bit(len(options) > 0, optionsBit))
 	if b = binary.AppendUvarint(b, uint64(hops)); len(options) > 0 {
@@ -149,12 +154,19 @@ func (w *speller) head(b, head []byte) []byte {
 
 // read decodes a packet of the parcel with that number. It returns nil if the packet is malformed, or has a phrase that is gone.
 func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
-	p := &Packet{Kind: Kind(flags & kindMask), Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0, near: flags&nearBit != 0}
+	var hops int
+	var options []byte
+	if flags&kindMask == briefKind {
+		flags, hops, options = readBrief(flags, in)
+	} else if hops = in.Int(HopLimit); flags&optionsBit != 0 {
+		options = in.Bytes(mostOptions)
+	}
+	p := &Packet{Kind: Kind(flags & kindMask), Hops: hops, Upkeep: flags&upkeepBit != 0, Congested: flags&congestedBit != 0, near: flags&nearBit != 0}
 	if p.Kind == leisurelyKind {
 		p.Kind, p.Leisurely = Signal, true
 	}
-	if p.Hops = in.Int(HopLimit); flags&optionsBit != 0 {
-		p.readOptions(in)
+	if p.readOptions(options) != nil {
+		in.Fail()
 	}
 	r := listener{phrases: t, in: in, seq: seq}
 	from := r.address()
