@@ -61,16 +61,26 @@ func TestAFirstTextSoonCrossesASharedChannel(t *testing.T) {
 	}
 }
 
-func TestARationedRadioPassesAFirstTextDespiteCollisions(t *testing.T) {
+func TestARationedRadioPassesAFirstTextInTenMinutesDespiteCollisions(t *testing.T) {
 	for seed := range uint64(12) {
-		street{nodes: 2, kbitPerS: 1.2, airtime: 1}.play(t, "start", seed, 0, 3*time.Hour)
+		street{nodes: 2, kbitPerS: 1.2, airtime: 1}.play(t, "start", seed, 0, 10*time.Minute)
 	}
 }
 
-func TestARationedRadioPassesAFirstTextInTenMinutesDespiteCollisions(t *testing.T) {
-	knownissue.Expect(t, "A radio of about 1 kbit/s with an airtime of 1% can need many hours after a start")
+func TestARationedRadioThatLosesFramesPassesAFirstTextInTenMinutes(t *testing.T) {
+	knownissue.Expect(t, "A lossy radio of about 1 kbit/s with an airtime of 1% can need hours after a start")
 	for seed := range uint64(12) {
-		street{nodes: 2, kbitPerS: 1.2, airtime: 1}.play(t, "start", seed, 0, 10*time.Minute)
+		street{nodes: 2, kbitPerS: 1.2, airtime: 1, loss: 0.1}.play(t, "start", seed, 0, 10*time.Minute)
+	}
+}
+
+func TestEightFriendsTakeTurnsAndSeldomCollide(t *testing.T) {
+	const span = 10 * time.Minute
+	for seed := range uint64(3) {
+		r := street{nodes: 8, kbitPerS: 5.5}.play(t, "load-1", seed, span, time.Minute)
+		if r.Units < 15*span.Minutes() || r.Air.Collided > r.Air.All().Frames/20 {
+			t.Errorf("seed %d: %s", seed, r.Text)
+		}
 	}
 }
 

@@ -1,0 +1,66 @@
+package relay
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/link"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+func TestABriefFrontSaysWhatTheUsualOneDoes(t *testing.T) {
+	for name, c := range map[string]struct {
+		Packet
+		spares int
+	}{
+		"a question":      {Packet{Patient: true, Behind: 256, Congested: true}, 4},
+		"an answer":       {Packet{Kind: Signal, MadeAt: time.Second, far: true, Hops: mostBriefHops - 1}, 3},
+		"a receipt":       {Packet{Kind: Signal, Leisurely: true, near: true}, 0},
+		"from far away":   {Packet{Patient: true, Hops: mostBriefHops}, 0},
+		"a repeat":        {Packet{Patient: true, Repeat: true}, 0},
+		"a twin":          {Packet{Patient: true, Upkeep: true}, 0},
+		"of another kind": {Packet{Kind: Directory, far: true}, 0},
+	} {
+		p := c.Packet
+		p.From, p.To, p.Payload = 2, Address{ID: 4}, []byte("text")
+		usual := parcelOf(&p)
+		p.thin = true
+		brief := parcelOf(&p)
+		if a, b := readOne(new(phrases), usual, 1), readOne(new(phrases), brief, 1); a == nil || !reflect.DeepEqual(a, b) || len(usual)-len(brief) != c.spares {
+			t.Errorf("%s: %x is read as %+v, and %x as %+v", name, usual, a, brief, b)
+		}
+	}
+}
+
+func FuzzBriefFront(f *testing.F) {
+	f.Add(byte(briefKind|upkeepBit), []byte{0xf3, 9, 1, 2, 3})
+	f.Fuzz(func(t *testing.T, first byte, rest []byte) {
+		in := wire.NewReader(rest)
+		flags, hops, options := readBrief(first, in)
+		p := Packet{Kind: Kind(flags & kindMask), Congested: flags&congestedBit != 0, near: flags&nearBit != 0}
+		again, ok := p.appendBrief(nil, hops, options)
+		if in.Err() == nil && (!ok || !bytes.HasPrefix(rest, again[1:]) || again[0] != first&^kindMask|briefKind) {
+			t.Fatalf("%x %x comes back as %x", first, rest, again)
+		}
+	})
+}
+
+func TestAFrameIsFilledFromBehindAPacketThatIsTooLong(t *testing.T) {
+	r, _ := testRelay()
+	long, itsNext, other := &Packet{From: 2, Payload: make([]byte, 300)}, &Packet{From: 2, Payload: make([]byte, 10)}, &Packet{From: 4, Payload: make([]byte, 300)}
+	port, short := &r.ports[0], func(p *Packet) bool { return len(p.Payload) < 100 }
+	for _, p := range []*Packet{long, itsNext, other} {
+		r.enqueue(0, 0, p)
+	}
+	if port.advanceFiller(short) {
+		t.Error("a sender's packets change their order")
+	}
+	filler := &Packet{From: 6, Payload: make([]byte, link.MaxParcel/2)}
+	r.enqueue(0, 0, filler)
+	filler.Payload = nil
+	if !port.advanceFiller(short) || r.dequeue(0, 0, short) != filler || r.dequeue(0, 0, nil) != long {
+		t.Error("it does not go first")
+	}
+}
