@@ -34,6 +34,16 @@ func TestABriefFrontSaysWhatTheUsualOneDoes(t *testing.T) {
 	}
 }
 
+func TestAnOldFriendsPacketOfTheBriefKindSpoilsNoOther(t *testing.T) {
+	r, host := testRelay()
+	parcel := parcelOf(&Packet{Kind: briefKind, To: Address{ID: 2}, Patient: true})
+	parcel = new(phrases).append(parcel, &Packet{Kind: Signal, To: Address{ID: r.id}}, 0, time.Minute)
+	(*carrier)(r).Deliver(0, 0, 1, parcel)
+	if r.Advance(0); len(host.arrived) != 1 || len(r.stranded) > 0 {
+		t.Errorf("%d packets were handed over, and %d are to be passed on", len(host.arrived), len(r.stranded))
+	}
+}
+
 func FuzzBriefFront(f *testing.F) {
 	f.Add(byte(briefKind|upkeepBit), []byte{0xf3, 9, 1, 2, 3})
 	f.Fuzz(func(t *testing.T, first byte, rest []byte) {
