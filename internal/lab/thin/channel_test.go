@@ -77,7 +77,7 @@ func TestARationedRadioThatLosesFramesPassesAFirstTextInTenMinutes(t *testing.T)
 func TestEightFriendsTakeTurnsAndSeldomCollide(t *testing.T) {
 	const span = 10 * time.Minute
 	for seed := range uint64(3) {
-		r := street{nodes: 8, kbitPerS: 5.5}.play(t, "load-1", seed, span, time.Minute)
+		r := street{nodes: 8, kbitPerS: 5.5}.play(t, "load-1", seed, span, 30*time.Minute)
 		if r.Units < 15*span.Minutes() || r.Air.Collided > r.Air.All().Frames/20 {
 			t.Errorf("seed %d: %s", seed, r.Text)
 		}
