@@ -7,7 +7,7 @@ Each scenario was therefore kept as it is, and played with other dice for the si
 |---|---|---|---|
 | Backlog on slow links | One after e6c1e7c8, up to e8d1d115 | 3 of 96; 3 of 96 | Chance. Two shares of about 35 letters were uneven, and the total was never short. At most 2 of 16 dice may be uneven, and none by half. |
 | Network seed 8113 | The same | 11 of 640; 22 of 640 | Mostly chance: the cases that were read are up to 2 s late in both. The doubling may be real, and was not traced. At most 4 of 32 dice may be late. |
-| The star, 47100195 | fea87117 | 259 of 640; 394 of 640 | A real delay of 0.3 s, which stays: see below. At most 52 of 64 dice may be late. |
+| The star, 47100195 | fea87117 | 259 of 640; 394 of 640 | A real delay of 0.3 s, since won back: see below. |
 | Survey 1390146 | One after 98dad471, up to 3b822cda | 0 of 16; 0 of 16 | Chance: one letter was late, and later commits moved the dice back. Unchanged. |
 | Survey 791044 | Not looked for | 3 of 3; 3 of 3 | Chance: 2 to 6 needless refusals, against 4 to 6. At most 12 letters may be late or refused. |
 | Survey 90 | It turned three times | 18 of 48; 21 of 48 | Chance, until the stubs came: see below. At most 200 letters may be late with 8 dice together, where 0c78beb7 has 56 on average. |
@@ -37,5 +37,6 @@ The stubs' figures are from radios of 5 kbit/s, which keep their gates. **The pr
 The star's letter of 64 KiB arrives at about 197.5 s, and its link is cut at 198.04 s. If it misses that, it arrives at 427 s.
 Since fea87117 a thin link bundles up to 500 bytes, and the quickest quarter of the dice end 0.3 s later. The longer wait of receipts, from the same commit, changes nothing.
 With such bundles for mail alone, 121 of 256 dice are late and not 144. But a letter between two large towns then missed its 15 s in one seed of the stubs' tests, so that was not kept.
+[Short packets](trains-and-turns.md) then saved more than the bundles cost: 9 of 64 dice are late, where 40 were. The seed's own dice must pass again, and at most 20 of 64 may be late.
 
 **Wrong guess.** Sending short parcels twice was suspected in seed 90, whose links have long delays. Without it 19 of 48 dice were late, against 21, which is within chance.
