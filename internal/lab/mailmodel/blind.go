@@ -11,7 +11,7 @@ func (m *model) falter(i int) {
 	for f, fr := range m.friendsOf(i, e) {
 		if m.orphans && !fr.faltered {
 			nf := &m.begin().ends[i].friends[f]
-			nf.faltered, nf.unsteady = true, true
+			nf.faltered, nf.unsteady, nf.owes = true, true, 0 // it may have restarted
 			m.finish("can write nothing for a while", i, f, nothing, false)
 		}
 		marked := *e

@@ -100,6 +100,7 @@ func (m *model) post(i int, e *end) {
 // renew gives the node a new token of that friend, so that no earlier packet counts there.
 func (m *model) renew(fr *friend) {
 	fr.unasked = false
+	m.settleDebt(fr)
 	if !m.without(tokenForBatch) {
 		fr.parcels = 0
 	}
@@ -618,7 +619,8 @@ func (m *model) ask(i int, e *end) {
 		}
 		n := &m.begin().ends[i]
 		n.found, n.claimed = n.found|m.offered(e, fr), n.claimed|fr.safe
-		n.doubt, n.blind = n.doubt || fr.lost && !n.sound, n.blind || fr.unsteady
+		m.settleDebt(&n.friends[f])
+		n.doubt, n.blind = n.doubt || fr.lost && !n.sound, n.blind || n.friends[f].unsteady
 		if m.restored(e) && !m.without(restoreInDoubt) {
 			n.doubt, n.doubted = true, true
 		}

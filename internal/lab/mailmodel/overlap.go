@@ -62,3 +62,24 @@ func (m *model) escort(s *state, l uint8) {
 		}
 	}
 }
+
+// passEarly lets an escort send a request before it has stored the note. It keeps that debt only in memory.
+func (m *model) passEarly() {
+	for f, fr := range m.friendsOf(src, &m.from.ends[src]) {
+		for l, held := range fr.escorted {
+			if m.passesEarly && held.note != 0 {
+				s := m.begin()
+				nf := &s.ends[src].friends[f]
+				s.letters[l].sent |= request(held.prev, held.era)
+				nf.owes |= 1 << (held.note - 1)
+				m.finish("has not stored its note, and passes on letter", src, f, uint8(l), false)
+			}
+		}
+	}
+}
+
+// settleDebt is part of each answer. A friend that has passed on a request and lacks its note is no longer steady.
+func (m *model) settleDebt(fr *friend) {
+	fr.unsteady = fr.unsteady || !fr.held.covers(fr.owes) && !m.without(debtIsUnsteady)
+	fr.owes = 0
+}

@@ -66,6 +66,7 @@ const (
 	draftIsNoLetter
 	riderIsSecret
 	tokenForEscort
+	debtIsUnsteady
 	unaskedOnlyInFirstTerm
 	doubtMayHaveLeft
 	refusalNamesEra
@@ -131,52 +132,53 @@ const (
 type side struct{ friends, crashes, losses, friendLosses uint8 }
 
 type run struct {
-	name       string
-	ends       [2]side
-	disks      uint8 // the most that are lost in all
-	messages   uint8
-	keyed      bool  // offers have keys, and may be repeated
-	lookUp     bool  // a letter may be written before its era is known
-	acks       bool  // a client acknowledges what it reads
-	secret     bool  // a rollback may leave no sign on the node; it still waits for one, unless unnoticed is set
-	crowded    bool  // other disks may be lost while a rollback is unnoticed
-	stops      bool  // even a destination with one friend or none may answer `stopped`
-	patient    bool  // no deadline passes unless the letter can do nothing else, which saves states
-	noCancel   bool  // no cancel arrives, so no progress can be checked
-	oneCancel  bool  // patient, but for one refusal
-	cursor     bool  // a reader keeps a cursor
-	trims      uint8 // the most times that the destination trims its log
-	noExcuse   bool  // a client with no cursor may not be answered from an old disk either
-	strict     bool  // the node catches up at every start
-	asks       bool  // the sender asks first
-	unasked    bool  // but it may skip the question, as with ask_first = false
-	escorts    bool  // and it may hand a letter to a friend, which sends it on once it has the note
-	lapses     bool  // it writes that a deadline has passed, and later letters then pass that letter
-	forgets    bool  // the destination forgets verdicts at once, and refusals too; no offers are keyed
-	marksOnly  bool  // for a refusal, a friend may sync the mark without the batch
-	anyDoubt   bool  // a node that catches up may be in doubt for no reason
-	noRoom     bool  // a friend may sync only that a batch counts as safe
-	returns    bool  // a friend that was given up stays on the list, and may come back with all that it held
-	late       bool  // the node's disk is not lost, but mounted late
-	waits      bool  // and it can tell
-	receipts   bool  // the sender keeps one for an entry with no copy
-	blanks     bool  // and a blank one if no friend can write
-	lateBlanks bool  // also for a letter that has left
-	earlyDeath bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
-	orphans    bool  // a friend may fail, and its node then act with no copy or mark
-	restores   bool  // an empty disk comes with the friends of a backup
-	mute       bool  // the destination takes letters with blank receipts before any friend has answered
-	cancels    bool  // each lapse is a client's cancel
-	termless   bool  // damage may take the record of a term
-	fetches    bool  // a node may catch up once with no sign, to fetch something
-	ownFull    bool  // the destination trims batches that are not safe
-	ownBoot    bool  // the sender knows which letters it has accepted since it last started
-	frees      bool  // an acknowledgement is of one entry, and they come in any order
-	forgetful  bool  // the reader may drop its cursor, having acknowledged nothing
-	fullCursor bool  // the reader's cursor has no room to name a letter
-	olderCopy  bool  // the disk that is mounted late may be an older copy
-	outruns    bool  // a letter that a later one has passed waits, and may be repeated
-	bars       bool  // an alert may end with no letter after a catch-up
+	name        string
+	ends        [2]side
+	disks       uint8 // the most that are lost in all
+	messages    uint8
+	keyed       bool  // offers have keys, and may be repeated
+	lookUp      bool  // a letter may be written before its era is known
+	acks        bool  // a client acknowledges what it reads
+	secret      bool  // a rollback may leave no sign on the node; it still waits for one, unless unnoticed is set
+	crowded     bool  // other disks may be lost while a rollback is unnoticed
+	stops       bool  // even a destination with one friend or none may answer `stopped`
+	patient     bool  // no deadline passes unless the letter can do nothing else, which saves states
+	noCancel    bool  // no cancel arrives, so no progress can be checked
+	oneCancel   bool  // patient, but for one refusal
+	cursor      bool  // a reader keeps a cursor
+	trims       uint8 // the most times that the destination trims its log
+	noExcuse    bool  // a client with no cursor may not be answered from an old disk either
+	strict      bool  // the node catches up at every start
+	asks        bool  // the sender asks first
+	unasked     bool  // but it may skip the question, as with ask_first = false
+	escorts     bool  // and it may hand a letter to a friend, which sends it on once it has the note
+	passesEarly bool  // or sooner
+	lapses      bool  // it writes that a deadline has passed, and later letters then pass that letter
+	forgets     bool  // the destination forgets verdicts at once, and refusals too; no offers are keyed
+	marksOnly   bool  // for a refusal, a friend may sync the mark without the batch
+	anyDoubt    bool  // a node that catches up may be in doubt for no reason
+	noRoom      bool  // a friend may sync only that a batch counts as safe
+	returns     bool  // a friend that was given up stays on the list, and may come back with all that it held
+	late        bool  // the node's disk is not lost, but mounted late
+	waits       bool  // and it can tell
+	receipts    bool  // the sender keeps one for an entry with no copy
+	blanks      bool  // and a blank one if no friend can write
+	lateBlanks  bool  // also for a letter that has left
+	earlyDeath  bool  // a record is dead once what kills it is written, and only verdicts hold the settled number
+	orphans     bool  // a friend may fail, and its node then act with no copy or mark
+	restores    bool  // an empty disk comes with the friends of a backup
+	mute        bool  // the destination takes letters with blank receipts before any friend has answered
+	cancels     bool  // each lapse is a client's cancel
+	termless    bool  // damage may take the record of a term
+	fetches     bool  // a node may catch up once with no sign, to fetch something
+	ownFull     bool  // the destination trims batches that are not safe
+	ownBoot     bool  // the sender knows which letters it has accepted since it last started
+	frees       bool  // an acknowledgement is of one entry, and they come in any order
+	forgetful   bool  // the reader may drop its cursor, having acknowledged nothing
+	fullCursor  bool  // the reader's cursor has no room to name a letter
+	olderCopy   bool  // the disk that is mounted late may be an older copy
+	outruns     bool  // a letter that a later one has passed waits, and may be repeated
+	bars        bool  // an alert may end with no letter after a catch-up
 
 	gists        bool // a mark says which of the batches that it stands in for have no verdict
 	verdictNotes bool // a result outlasts a lost disk behind friends with no room; see verdict.go
@@ -243,6 +245,7 @@ func lateBlanks(r *run)   { r.lateBlanks = true }
 func lateCancels(r *run)  { blanks(r); r.lateCancels = true }
 func memoryTerms(r *run)  { blanks(r); r.receipts, r.memoryTerms = true, true }
 func shortOfRoom(r *run)  { r.removed = settledWhenSafe }
+func passesEarly(r *run)  { escorts(r); orphans(r); r.passesEarly = true }
 func orphans(r *run)      { r.asks, r.orphans = true, true }
 func restores(r *run)     { r.asks, r.restores = true, true }
 func mute(r *run)         { r.asks, r.blanks, r.mute = true, true, true }

@@ -59,6 +59,8 @@ var runs = []run{
 	system("ok/ask-and-src", side{1, 1, 1, 0}, side{1, 0, 1, 1}, 3, 1, asks),
 	system("ok/ask-escorted", side{2, 0, 1, 0}, side{1, 0, 1, 1}, 3, 1, escorts, patient),
 	system("ok/ask-escorted-and-restart", side{1, 1, 1, 0}, side{1, 0, 1, 1}, 3, 1, escorts),
+	system("ok/ask-escorted-early", side{1, 1, 1, 0}, side{1, 0, 1, 1}, 3, 1, passesEarly, outward),
+	system("random/escorted-early", side{2, 1, 2, 1}, side{2, 1, 2, 1}, 5, 2, passesEarly, outward, walks(100000)),
 	system("ok/ask-escorted-fork", side{1, 0, 1, 0}, sound, 1, 2, escorts, ownBoot, unnoticed, anyDoubt, patient),
 	system("ok/ask-and-restarts", side{1, 1, 0, 0}, side{1, 1, 2, 0}, 2, 1, asks, anyDoubt),
 	system("ok/ask-own-boot", side{1, 0, 1, 0}, side{1, 0, 0, 0}, 1, 1, ownBoot, fetches, anyDoubt, patient, only(twice, falseExpired)),
@@ -263,6 +265,7 @@ var runs = []run{
 
 	system("without/answer-is-younger", sound, side{1, 0, 1, 1}, 2, 1, asks, without(answerIsYounger), only(lateUnknown)),
 	system("without/draft-is-no-letter", sound, side{1, 0, 1, 1}, 2, 1, asks, without(draftIsNoLetter), outward),
+	system("without/debt-is-unsteady", side{1, 0, 1, 0}, side{1, 0, 1, 1}, 3, 1, passesEarly, patient, without(debtIsUnsteady), only(twice)),
 	system("without/token-for-escort", side{1, 0, 2, 0}, side{1, 0, 1, 1}, 3, 1, escorts, without(tokenForEscort), outward),
 	system("without/rider-is-secret", sound, side{1, 0, 1, 1}, 2, 1, asks, without(riderIsSecret), only(lateUnknown)),
 	system("without/unasked-only-in-first-term", sound, side{1, 0, 1, 0}, 1, 1, unasked, blanks, lateBlanks, without(unaskedOnlyInFirstTerm), only(twice)),

@@ -103,6 +103,7 @@ type friend struct {
 	token      bool  // its latest token is with the node
 
 	escorted [maxLetters]escorted // under its latest token; see overlap.go
+	owes     set                  // the notes of those that it has passed on early
 
 	// In the memory of the node that is catching up.
 	heard, waived, agreed bool
@@ -275,6 +276,7 @@ func (m *model) steps(s *state) {
 		m.catchUp(i)
 	}
 	m.sender()
+	m.passEarly()
 	m.destination()
 	m.trim()
 	m.read()

@@ -10,9 +10,15 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A letter leaves once a friend has synced the note of its era. The friend on its way need not tell the owner first: it
-// holds the letter's request, and sends that on itself, or reads it if it is the destination. What it holds ends with
-// the session, so no letter leaves after a later boot has been told that its note is not here.
+// A letter may leave once a catch-up would learn that it has. The friend on its way can see to that by itself: it gets the
+// letter's request with the note of its era, and sends that on, or reads it if it is the destination. It does so only
+// within the session, so no letter leaves after a later boot has been told that its note is not here.
+//
+// It need not wait for its disk. If the note is not synced by its next answer, that says that it is not Steady, as it does
+// after a restart. A catch-up then takes every letter to have left.
+
+// passesEarlyFrom is the first format whose owner says Steady only once such a note is safe. Earlier ones wait for the sync.
+const passesEarlyFrom = 6
 
 // An owner has no more requests waiting, and none is longer.
 const (
@@ -20,7 +26,7 @@ const (
 	longestEscorted = 2 * stream.Fragment
 )
 
-// An escorted request waits until the stream is synced up to an offset.
+// An escorted request has a note that ends at an offset of the stream.
 type escorted struct {
 	after   uint64
 	release func(now time.Duration)
@@ -64,7 +70,7 @@ func CutGate(datagram []byte) (g Gate, request []byte, ok bool) {
 	return g, r.Rest(), r.Err() == nil
 }
 
-// Await has Advance call open once an owner's note is synced. It never does if that session ends first.
+// Await has Advance call open once the request may be read. It never does if that session ends first.
 func (k *Keeper) Await(owner identity.Name, g Gate, open func(now time.Duration)) {
 	if s := k.shelf(owner); s != nil && s.session != nil && s.session.token == g.Token {
 		s.session.hold(escorted{g.After, open})
@@ -72,15 +78,33 @@ func (k *Keeper) Await(owner identity.Name, g Gate, open func(now time.Duration)
 	}
 }
 
-// release lets go of the requests whose notes are synced, and reports whether there were any.
-func (c *session) release(now time.Duration) bool {
+// A debt is the end of the last note whose request has gone on early.
+type debt struct {
+	in    *session
+	after uint64
+}
+
+// settleDebt comes before each answer.
+func (s *shelf) settleDebt() {
+	if d := s.debt; d.in != nil && d.in.reported() < d.after {
+		s.steady = false
+	}
+	s.debt = debt{}
+}
+
+// release lets go of the requests that need wait no longer, and reports whether there were any.
+func (s *shelf) release(now time.Duration) bool {
+	c := s.session
 	held := len(c.escorted)
 	c.escorted = slices.DeleteFunc(c.escorted, func(e escorted) bool {
-		synced := e.after <= c.reported()
-		if synced {
-			e.release(now)
+		if e.after > c.reported() {
+			if c.format < passesEarlyFrom || !c.answered {
+				return false
+			}
+			s.debt = debt{c, max(s.debt.after, e.after)}
 		}
-		return synced
+		e.release(now)
+		return true
 	})
 	if len(c.escorted) == 0 {
 		c.escorted = nil

@@ -7,8 +7,8 @@ import (
 )
 
 // escort spares a letter that has gone ahead the round trip to a friend. The note of its era goes to the first friend on its
-// way, with the request. That friend sends the request on once it has synced the note, so the letter leaves no sooner than
-// it is safe. Here it counts as having left from now on.
+// way, with the request. That friend sends the request on, and answers for the note: see keeper/escort.go.
+// Here it counts as having left from now on.
 //
 // A short letter for a friend on a thin link does the same with its body, which saves two packets.
 func (q *queue) escort(now time.Duration) {

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/keeper"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
 )
 
 // A friend that cannot write still relays. So mail may flow while only the node's own disk has a record of that, and if
@@ -31,7 +32,7 @@ func (fs *Friends) Linked(name identity.Name, canBeSteady bool) {
 // steadyFriends tells those that have failed or restarted that the node owes its friends nothing from that time.
 func (c *Copier) steadyFriends(now time.Duration) {
 	for _, f := range c.roster.friends {
-		if f.unsteady && !f.neverSteady && f.up && f.writable() && f.Term == c.row.Head.Term && !c.Uncopied() {
+		if f.unsteady && !f.neverSteady && f.up && f.writable() && f.Term == c.row.Head.Term && !c.Uncopied() && c.entrusted <= c.row.Places[batch.Safe] {
 			if !f.owes() {
 				f.moved(now)
 			}

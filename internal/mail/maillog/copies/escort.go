@@ -10,7 +10,7 @@ import (
 )
 
 // Escort gives a friend the one copy that a record lacks to be Safe. It returns a function that hands the friend a signal
-// to send on once it has synced that. It returns nil, and does nothing, if another friend's answer would come sooner.
+// to send on. It returns nil, and does nothing, if another friend's answer would come sooner.
 func (c *Copier) Escort(now time.Duration, name identity.Name, record mark.Mark) (entrust func(signal []byte)) {
 	f := c.roster.friend(name)
 	note := c.sendNote(now, f, record)
@@ -44,7 +44,10 @@ func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *reque
 	if ready&f.bit == 0 || !f.up || f.Term < c.term.ID || !f.hasRoom(batch.Largest) {
 		return nil
 	}
-	if _, least := c.soonest(now, b, ready); least+margin/4 < f.wait(now, b.Size)-f.transit(0) { // one resend can make a friend seem that much slower
+	_, least := c.soonest(now, b, ready)
+	quickest := func(wait time.Duration) bool { return wait-f.transit(0) <= least+margin/4 } // one resend can make a friend seem that much slower
+	syncsSoon := quickest(f.wait(now, b.Size))
+	if passesEarly := f.terse; !syncsSoon && !(passesEarly && quickest(f.transit(f.toCross()+b.Size))) {
 		return nil
 	}
 	note := f.book(now, &request{batch: b})
@@ -52,7 +55,7 @@ func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *reque
 	if c.friends.Wake(); note.end == 0 { // the store has broken
 		return nil
 	}
-	if b.Place == b.Last {
+	if c.entrusted = b.Last; b.Place == b.Last && syncsSoon {
 		c.unhurried = unhurried{b, now + secondRest}
 	}
 	return note
