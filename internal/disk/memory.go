@@ -20,6 +20,7 @@ type memoryLog struct {
 	first    uint64
 	records  [][]byte
 	inFlight *Write
+	written  bool // see [Memory.FirstSync]
 }
 
 // Logs implements Disk.
@@ -79,12 +80,26 @@ func (m *Memory) Room() Room {
 // SetFree acts as another program that fills the disk, or clears it, until Room has that much free.
 func (m *Memory) SetFree(free int64) { m.size, m.limited = m.used+free, true }
 
+// FirstSync makes sure of the records of a log's write in flight, unless they do not fit. The write then cannot fail.
+func (m *Memory) FirstSync(log string) bool {
+	l := m.logs[log]
+	l.written = m.fits(l.inFlight)
+	return l.written
+}
+
+// Written reports whether a log's write in flight has had that.
+func (m *Memory) Written(log string) bool { return m.logs[log].written }
+
+func (m *Memory) fits(w *Write) bool {
+	need := size(w.Append)
+	return need == 0 || need <= m.Room().Free+FullReserve
+}
+
 // Complete ends a log's write in flight. It reports false if that failed, for lack of room.
 func (m *Memory) Complete(log string) bool {
 	l := m.logs[log]
-	w := *l.inFlight
-	l.inFlight = nil
-	if need := size(w.Append); need > 0 && need > m.Room().Free+FullReserve {
+	w, written := *l.inFlight, l.written
+	if l.inFlight, l.written = nil, false; !written && !m.fits(&w) {
 		return false
 	}
 	for index, record := range w.Replace {
@@ -107,12 +122,15 @@ func (m *Memory) Complete(log string) bool {
 // Fail ends a log's write in flight, and leaves nothing of it.
 func (m *Memory) Fail(log string) { m.logs[log].inFlight = nil }
 
-// Crash ends all writes in flight. Of each, the disk has as many of the n new records as keep says. It reports whether
-// the own log gained any.
+// Crash ends all writes in flight. Of each, the disk has as many of the n new records as keep says, or all after
+// its first sync. It reports whether the own log gained any.
 func (m *Memory) Crash(keep func(n int) int) (ownGrew bool) {
 	for _, name := range slices.Sorted(maps.Keys(m.logs)) {
 		if w := m.logs[name].inFlight; w != nil {
 			kept := keep(len(w.Append))
+			if m.Written(name) {
+				kept = len(w.Append)
+			}
 			*w = Write{Append: w.Append[:kept]}
 			ownGrew = m.Complete(name) && kept > 0 && name == Own || ownGrew
 		}

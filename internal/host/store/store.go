@@ -15,6 +15,9 @@ import (
 
 // Events tell the driver what happens in the background.
 type Events struct {
+	// Written is called, on a goroutine of its own, once an append to the own log has synced its records. Finished follows it,
+	// and that write does not fail unless the store breaks. It may be nil.
+	Written func()
 	// Finished is called on the write's goroutine when a write has ended. The driver then calls Settle.
 	Finished func(log string)
 	// Broken is called once, on any goroutine and perhaps from within a read, if the store has to be opened again:
@@ -64,6 +67,7 @@ type Store struct {
 	adopt  func() error // see heads.provisional
 
 	writer  writer
+	herald  herald
 	turns   turns
 	broken  atomic.Bool
 	writing sync.WaitGroup
@@ -158,6 +162,9 @@ func (s *Store) Commit(name string, w disk.Write) {
 		r.log, r.dead, r.err = s.write(before, w)
 		r.grown = r.log.blocks(s.space.block) - before.blocks(s.space.block)
 		s.writing.Done()
+		if name == disk.Own {
+			s.herald.telling.Wait()
+		}
 		s.events.Finished(name)
 	})
 }
@@ -198,6 +205,7 @@ func (s *Store) Close() error {
 	s.watching.Wait()
 	s.writer.dismiss()
 	s.writing.Wait()
+	s.herald.dismiss()
 	s.space.tidying.Wait()
 	s.cursor.close()
 	return nil

@@ -1,5 +1,7 @@
 package store
 
+import "sync"
+
 // A writer is a goroutine that stays for the next write. The driver runs the whole node on it, so a new one would have to
 // grow its stack each time.
 type writer struct{ jobs chan func() }
@@ -26,5 +28,21 @@ func (w *writer) dismiss() {
 	if w.jobs != nil {
 		close(w.jobs)
 		w.jobs = nil
+	}
+}
+
+// A herald gives the driver news of the own log's write while that goes on. The driver may be waiting for the write's end.
+type herald struct {
+	writer
+	telling sync.WaitGroup
+}
+
+func (h *herald) tell(news func()) {
+	if news != nil {
+		h.telling.Add(1)
+		h.start(func() {
+			defer h.telling.Done()
+			news()
+		})
 	}
 }

@@ -58,17 +58,20 @@ func (d Disks) commitTime() time.Duration {
 	return d.Sync * time.Duration(disk.Write{Append: [][]byte{nil}}.Syncs())
 }
 
-// writeEnds gives the station's disk a write, and returns when that is done.
-func (s *station) writeEnds(w disk.Write) time.Duration {
-	d, ends := &s.drive, s.shard.now+syncTime
+// writeEnds gives the station's disk a write, and returns when its first sync is done, and when all of it.
+func (s *station) writeEnds(w disk.Write) (written, ends time.Duration) {
+	d := &s.drive
+	written, ends = s.shard.now+syncTime/2, s.shard.now+syncTime
 	if sync := s.net.options.Disks.Sync; sync > 0 {
-		ends = max(s.shard.now+leastSleep, d.free) + time.Duration(w.Syncs())*sync
+		begins := max(s.shard.now+leastSleep, d.free)
+		written, ends = begins+time.Duration(min(1, w.Syncs()))*sync, begins+time.Duration(w.Syncs())*sync
 	}
 	if d.stalls != nil {
-		ends = d.stalls.after(max(ends, d.free))
+		written = d.stalls.after(max(written, d.free))
+		ends = d.stalls.after(max(ends, written))
 	}
 	d.free = ends
-	return ends + s.diskDelay
+	return written + s.diskDelay/2, ends + s.diskDelay
 }
 
 // beginStalls draws the nodes whose disks stall.

@@ -31,6 +31,7 @@ type event struct {
 	packet []byte        // packetArrives
 	boot   uint32        // syncEnds: the boot that began the sync
 	log    string        // syncEnds
+	first  bool          // syncEnds: the write has another sync to come
 	act    func()        // clientActs and airChanges
 }
 

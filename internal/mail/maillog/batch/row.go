@@ -26,6 +26,7 @@ type Row struct {
 	Bytes   int      // of all batches
 	Head    mark.Mark
 	Places  [Levels]uint64 // places in this term
+	Written uint64         // a place past Durable that may be copied already, or 0; see Disk.Written
 	Backlog int            // bytes of the copies that are not Kept
 	Unnoted int            // bytes that were Confirmed alone; see Disk.NoteAlone
 
@@ -44,6 +45,11 @@ func (r *Row) Reached(level Level, m mark.Mark) bool {
 // After returns the index of the first batch that has not reached a level.
 func (r *Row) After(level Level) int {
 	return r.Search(mark.Mark{Term: r.Head.Term, Place: r.Places[level] + 1})
+}
+
+// AfterWritten returns the index of the first batch that no friend may have yet.
+func (r *Row) AfterWritten() int {
+	return r.Search(mark.Mark{Term: r.Head.Term, Place: max(r.Places[Durable], r.Written) + 1})
 }
 
 // Search returns the index of the first batch whose key is not below that one.

@@ -72,7 +72,7 @@ type unhurried struct {
 
 // hurried returns the index past the batches whose second copies are due.
 func (c *Copier) hurried(now time.Duration) int {
-	end := c.row.After(batch.Durable)
+	end := c.row.AfterWritten()
 	if now < c.unhurried.until && end > 0 && c.row.Batches[end-1] == c.unhurried.note {
 		return end - 1
 	}

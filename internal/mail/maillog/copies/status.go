@@ -45,7 +45,7 @@ func (c *Copier) CopiesOf(key mark.Mark) int {
 // Copied reports whether a friend has synced the batch in which a record lies, or the node has no friend.
 func (c *Copier) Copied(home batch.Home) bool {
 	b := home.Batch
-	return len(c.roster.friends) == 0 || !c.Unmarked(b.Key()) && (b.Holders != 0 || c.row.Reached(batch.Safe, b.End()) && c.row.Marked.Less(b.Key()))
+	return len(c.roster.friends) == 0 || !c.Unmarked(b.Key()) && (home.AtAFriend() || c.row.Reached(batch.Safe, b.End()) && c.row.Marked.Less(b.Key()))
 }
 
 // Uncopied reports whether some record may have been Confirmed, in this boot or an earlier one, of which no friend
