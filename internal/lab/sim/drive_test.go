@@ -14,12 +14,16 @@ func TestADiskMakesOneSyncAtATime(t *testing.T) {
 	const sync = 20 * time.Millisecond
 	w := disk.Write{Append: [][]byte{{1}}}
 	s := &station{shard: &shard{now: time.Second}, net: &Network{options: Options{Disks: Disks{Sync: sync}}}}
-	first, second, each := s.writeEnds(w), s.writeEnds(w), time.Duration(w.Syncs())*sync
+	ends := func() time.Duration { _, at := s.writeEnds(w); return at }
+	first, second, each := ends(), ends(), time.Duration(w.Syncs())*sync
 	if (first-time.Second).Round(time.Millisecond) != each || second-first != each {
 		t.Errorf("two writes at 1 s ended at %v and %v", first, second)
 	}
+	if written, third := s.writeEnds(w); written != second+sync || third != second+each {
+		t.Errorf("a third had its syncs at %v and %v", written, third)
+	}
 	s.net.options.Disks = Disks{}
-	if first, second := s.writeEnds(w), s.writeEnds(w); first != time.Second+syncTime || second != first {
+	if first, second := ends(), ends(); first != time.Second+syncTime || second != first {
 		t.Errorf("by default, they ended at %v and %v", first, second)
 	}
 }

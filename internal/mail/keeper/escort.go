@@ -15,7 +15,8 @@ import (
 // within the session, so no letter leaves after a later boot has been told that its note is not here.
 //
 // It need not wait for its disk. If the note is not synced by its next answer, that says that it is not Steady, as it does
-// after a restart. A catch-up then takes every letter to have left.
+// after a restart. A catch-up then takes every letter to have left. So any friend can vouch for a note as soon as it
+// has that, and an owner that sends the letter itself asks for that with an Escort that has no request.
 
 // passesEarlyFrom is the first format whose owner says Steady only once such a note is safe. Earlier ones wait for the sync.
 const passesEarlyFrom = 6
@@ -40,7 +41,10 @@ func (c *session) hold(e escorted) {
 
 // holdSignal takes the verb Escort.
 func (k *Keeper) holdSignal(s *shelf, m Message) {
-	if k.escorts != nil {
+	if c := s.session; len(m.Sealed) == 0 {
+		s.owe(m.After)
+		c.replyDue = true
+	} else if k.escorts != nil {
 		s.session.hold(escorted{m.After, func(now time.Duration) { k.escorts.Escort(now, s.owner, m.Sealed) }})
 	}
 }
@@ -78,10 +82,17 @@ func (k *Keeper) Await(owner identity.Name, g Gate, open func(now time.Duration)
 	}
 }
 
-// A debt is the end of the last note whose request has gone on early.
+// A debt is the end of the last note for which the keeper has vouched before its sync.
 type debt struct {
 	in    *session
 	after uint64
+}
+
+func (s *shelf) owe(after uint64) {
+	if s.debt.in != s.session {
+		s.settleDebt()
+	}
+	s.debt = debt{s.session, max(s.debt.after, after)}
 }
 
 // settleDebt comes before each answer.
@@ -98,10 +109,10 @@ func (s *shelf) release(now time.Duration) bool {
 	held := len(c.escorted)
 	c.escorted = slices.DeleteFunc(c.escorted, func(e escorted) bool {
 		if e.after > c.reported() {
-			if c.format < passesEarlyFrom || !c.answered {
+			if c.format < passesEarlyFrom {
 				return false
 			}
-			s.debt = debt{c, max(s.debt.after, e.after)}
+			s.owe(e.after)
 		}
 		e.release(now)
 		return true

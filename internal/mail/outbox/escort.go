@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/mail/maillog/copies"
 )
 
 // escort spares a letter that has gone ahead the round trip to a friend. The note of its era goes to the first friend on its
@@ -16,8 +18,8 @@ func (q *queue) escort(now time.Duration) {
 	if office == nil || m == nil || !m.bound || m.left || len(q.asks) > 0 || !q.path.MaySend(false) {
 		return
 	}
-	drafted := q.hasDrafts(now, m) && q.idle(now)
-	if !drafted && (m.size > longestGated || !q.goesDirect()) || !q.reached(m.ready, maillog.Durable) {
+	drafted, gated := q.mayEscort(now, m)
+	if !drafted && !gated || !q.reached(m.ready, maillog.Durable) {
 		return
 	}
 	switch q.escorted = m; {
@@ -34,6 +36,22 @@ func (q *queue) escort(now time.Duration) {
 		}
 	}
 	q.escorted = nil
+}
+
+func (q *queue) mayEscort(now time.Duration, m *message) (drafted, gated bool) {
+	return q.o.Escorts != nil && q.hasDrafts(now, m) && q.idle(now), m.size <= longestGated && q.goesDirect()
+}
+
+// expedite is for a letter whose note has just been written.
+func (q *queue) expedite(now time.Duration, m *message) {
+	way := copies.OnceVouched
+	if drafted, gated := q.mayEscort(now, m); m == q.next && (drafted || gated) {
+		way = copies.ByEscort
+	} else if m != q.next || !q.idle(now) {
+		return
+	}
+	q.expedited = m.ready
+	q.o.log.Copier.Expedite(batch.Span{First: m.ready, Last: q.o.log.Head()}, way)
 }
 
 func (q *queue) goesDirect() bool { return q.o.Escorts != nil && q.o.Escorts.GoesDirect(q.to.name) }

@@ -46,8 +46,7 @@ func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *reque
 	}
 	_, least := c.soonest(now, b, ready)
 	quickest := func(wait time.Duration) bool { return wait-f.transit(0) <= least+margin/4 } // one resend can make a friend seem that much slower
-	syncsSoon := quickest(f.wait(now, b.Size))
-	if passesEarly := f.terse; !syncsSoon && !(passesEarly && quickest(f.transit(f.toCross()+b.Size))) {
+	if passesEarly := f.terse; !quickest(f.wait(now, b.Size)) && !(passesEarly && quickest(f.transit(f.toCross()+b.Size))) {
 		return nil
 	}
 	note := f.book(now, &request{batch: b})
@@ -55,16 +54,14 @@ func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *reque
 	if c.friends.Wake(); note.end == 0 { // the store has broken
 		return nil
 	}
-	if c.entrusted = b.Last; b.Place == b.Last && syncsSoon {
-		c.unhurried = unhurried{b, now + secondRest}
-	}
+	c.entrust(now, b)
 	return note
 }
 
 // The outcome of the letter has mostly come by then.
 const secondRest = 500 * time.Millisecond
 
-// Nobody waits for the second copy of a note that is escorted, so that waits to share a packet and a sync with the next batch.
+// Nobody waits for the second copy of a note for which a friend vouches, so that waits to share a packet and a sync with the next batch.
 type unhurried struct {
 	note  *batch.Batch
 	until time.Duration
@@ -72,7 +69,7 @@ type unhurried struct {
 
 // hurried returns the index past the batches whose second copies are due.
 func (c *Copier) hurried(now time.Duration) int {
-	end := c.row.AfterWritten()
+	end := c.sendable()
 	if now < c.unhurried.until && end > 0 && c.row.Batches[end-1] == c.unhurried.note {
 		return end - 1
 	}
