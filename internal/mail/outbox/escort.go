@@ -45,7 +45,7 @@ func (q *queue) mayEscort(now time.Duration, m *message) (drafted, gated bool) {
 // expedite is for a letter whose note has just been written.
 func (q *queue) expedite(now time.Duration, m *message) {
 	way := copies.OnceVouched
-	if drafted, gated := q.mayEscort(now, m); m == q.next && (drafted || gated) {
+	if drafted, gated := q.mayEscort(now, m); m == q.next && (drafted && q.o.log.Reached(maillog.Durable, m.number) || gated) {
 		way = copies.ByEscort
 	} else if m != q.next || !q.idle(now) {
 		return
