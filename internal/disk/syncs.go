@@ -8,6 +8,8 @@ func (w Write) Syncs() int {
 		return 2
 	case w.Erase: // the log's head
 		return 1
+	case w.Hint: // the records
+		return 1
 	case len(w.Append) > 0: // the records, and then the head
 		return 2
 	}
