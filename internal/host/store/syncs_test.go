@@ -25,6 +25,7 @@ func TestTheSimulatorChargesForTheSyncsThatTheStoreMakes(t *testing.T) {
 			{Append: [][]byte{record}},
 			{Append: [][]byte{record, make([]byte, 5000), record}},
 			{Append: [][]byte{record}, DropBelow: first + 1},
+			{Append: [][]byte{record}, Hint: true},
 			{DropBelow: first + 2},
 			{Replace: map[uint64][]byte{first + 3: []byte("replaced")}},
 		}

@@ -17,7 +17,7 @@ type onward struct {
 
 func (o *onward) Escort(time.Duration, identity.Name, []byte) { o.sent++ }
 
-// entrust gives a new keeper a note, and that many requests that wait for it. Every second one is for the keeper itself.
+// entrust gives a new keeper a note of an earlier release, and that many requests that wait for it. Every second one is for the keeper itself.
 func entrust(t *testing.T, note Message, requests int) (*visit, *onward) {
 	d, o := (&desk{T: t}).boot(0), new(onward)
 	d.keeper.escorts = o
@@ -60,6 +60,32 @@ func TestARequestNeverLeavesWithoutItsNote(t *testing.T) {
 		v.sync()
 		if v.keeper.Advance(hungAfter); o.sent != 0 {
 			t.Errorf("%s, and the request leaves", name)
+		}
+	}
+}
+
+func TestAKeeperThatHasVouchedForANoteHasItOrIsNotSteady(t *testing.T) {
+	for name, c := range map[string]struct {
+		then   func(*visit)
+		steady bool
+	}{
+		"it is synced":      {func(v *visit) { v.sync() }, true},
+		"a later boot asks": {func(*visit) {}, false},
+		"the write fails":   {func(v *visit) { v.writing = false; v.Fail("owner"); v.keeper.Synced("owner", errors.New("failed")) }, false},
+		"it restarts":       {func(v *visit) { v.writing = false; v.Crash(func(int) int { return 0 }); v.boot(0) }, false},
+	} {
+		for _, request := range []string{"", "take it"} {
+			d, o := (&desk{T: t, format: passesEarlyFrom}).boot(0), new(onward)
+			d.keeper.escorts = o
+			v := d.ask().tell(Message{Verb: Steady}, batch(1, 1)).tell(batch(2, 2)) // the note waits behind a write
+			frames := len(d.frames)
+			if v.tell(Message{Verb: Escort, After: v.stream.Acked(), Sealed: []byte(request)}); request != "" && o.sent != 1 || request == "" && len(d.frames) == frames {
+				t.Fatalf("%q waits for the disk", request)
+			}
+			c.then(v)
+			if a := d.ask().answer; a.Steady != c.steady || (a.Highest.Place == 2) != c.steady {
+				t.Errorf("%s, and after %q the answer has up to %d and says that it is steady: %t", name, request, a.Highest.Place, a.Steady)
+			}
 		}
 	}
 }
