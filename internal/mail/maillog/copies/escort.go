@@ -55,6 +55,7 @@ func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *reque
 		return nil
 	}
 	c.entrust(now, b)
+	c.note = awaitedNote{}
 	return note
 }
 
