@@ -54,7 +54,7 @@ func (c *Copier) sendNote(now time.Duration, f *friend, record mark.Mark) *reque
 	if c.friends.Wake(); note.end == 0 { // the store has broken
 		return nil
 	}
-	c.entrust(now, b)
+	c.entrust(now, b, secondRest)
 	c.note = awaitedNote{}
 	return note
 }
@@ -64,13 +64,17 @@ const secondRest = 500 * time.Millisecond
 
 // Nobody waits for the second copy of a note for which a friend vouches, so that waits to share a packet and a sync with the next batch.
 type unhurried struct {
-	note  *batch.Batch
-	until time.Duration
+	note    *batch.Batch
+	until   time.Duration
+	longest time.Duration // until, once a friend has the first
 }
 
 // hurried returns the index past the batches whose second copies are due.
 func (c *Copier) hurried(now time.Duration) int {
 	end := c.sendable()
+	if u := &c.unhurried; u.note != nil && c.lodged(u.note) {
+		u.until = u.longest
+	}
 	if now < c.unhurried.until && end > 0 && c.row.Batches[end-1] == c.unhurried.note {
 		return end - 1
 	}

@@ -55,17 +55,18 @@ func (c *Copier) askToVouch(now time.Duration) {
 			continue
 		}
 		if r.vouch = f.terse && f.up && !f.shared && !f.sparing(); r.vouch {
-			c.entrust(now, b)
+			c.entrust(now, b, f.transit(f.toCross())*3/2+margin/10)
 		}
 		c.note = awaitedNote{}
 		return
 	}
 }
 
-// entrust is for the batch of a note whose letter may leave before any friend has synced that.
-func (c *Copier) entrust(now time.Duration, b *batch.Batch) {
+// entrust is for the batch of a note whose letter may leave before any friend has synced that. Its second copy rests,
+// unless no friend has the first within some time.
+func (c *Copier) entrust(now time.Duration, b *batch.Batch, patience time.Duration) {
 	if c.entrusted = max(c.entrusted, b.Last); b.Place == b.Last || b.Mark == c.note.First && b.End() == c.note.Last {
-		c.unhurried = unhurried{b, now + secondRest}
+		c.unhurried = unhurried{b, now + min(patience, secondRest), now + secondRest}
 	}
 }
 
@@ -78,6 +79,11 @@ func (f *friend) vouchesFor(b *batch.Batch) bool {
 	return f.stream.Acked() >= f.pledge.askedBy && slices.ContainsFunc(f.requests, func(r *request) bool { return r.batch == b && r.end != 0 && r.end <= f.pledge.upTo })
 }
 
+// lodged reports whether some friend has synced a batch, or vouches for it.
+func (c *Copier) lodged(b *batch.Batch) bool {
+	return b.Holders != 0 || slices.ContainsFunc(c.roster.friends, func(f *friend) bool { return f.vouchesFor(b) })
+}
+
 // Vouched reports whether a record is Durable, and some friend has synced or vouches for it and for each before it.
 func (c *Copier) Vouched(m mark.Mark) bool {
 	r := c.row
@@ -88,7 +94,7 @@ func (c *Copier) Vouched(m mark.Mark) bool {
 		if b.Place > m.Place {
 			break
 		}
-		if b.Holders == 0 && !slices.ContainsFunc(c.roster.friends, func(f *friend) bool { return f.vouchesFor(b) }) {
+		if !c.lodged(b) {
 			return false
 		}
 	}

@@ -61,3 +61,13 @@ func TestANoteForAnEscortIsNotCopiedBeforeItIsDurable(t *testing.T) {
 	s.Places[batch.Durable] = note.Last
 	s.step(0, "a:1")
 }
+
+func TestANoteGoesToASecondFriendSoonIfTheFirstIsSilent(t *testing.T) {
+	s := newCopyScript(t)
+	s.befriend("a", 10*ms, 100_000).terse = true
+	s.befriend("b", 20*ms, 100_000)
+	s.noted(OnceVouched)
+	s.step(0, "a:1")
+	s.step(15*ms, "")
+	s.step(15*ms, "b:1")
+}
