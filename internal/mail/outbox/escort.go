@@ -3,6 +3,7 @@ package outbox
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/maillog/copies"
@@ -47,7 +48,7 @@ func (q *queue) expedite(now time.Duration, m *message) {
 	way := copies.OnceVouched
 	if drafted, gated := q.mayEscort(now, m); m == q.next && (drafted && q.o.log.Reached(maillog.Durable, m.number) || gated) {
 		way = copies.ByEscort
-	} else if m != q.next || !q.idle(now) {
+	} else if m != q.next || !q.idle(now) || letter.Count(m.size) > fewPieces { // a long body would hardly notice
 		return
 	}
 	q.expedited = m.ready
