@@ -18,6 +18,13 @@ func (s *script) state(n int) (mail.Outcome, error) {
 	return s.o.Sent(s.Now, letter.ID(logtest.Owner, s.numbers[n], letter.Tag{}))
 }
 
+// darken keeps all friends from hearing anything, so that none can even vouch for a note.
+func (s *script) darken(dark bool) {
+	for _, f := range s.Friends {
+		f.Dark = dark
+	}
+}
+
 func (s *script) stall(stalled bool, friends ...int) {
 	for _, i := range friends {
 		s.Friends[i].Stalled = stalled

@@ -16,7 +16,7 @@ func newUnaskedScript(t *testing.T) *script {
 
 func TestAnUnaskedLetterLeavesWithNoQuestionOnceAFriendHasItsEra(t *testing.T) {
 	s := newUnaskedScript(t)
-	s.stall(true, 0, 1, 2)
+	s.darken(true)
 	s.offer(2, 1, time.Hour)
 	s.sent("")
 	s = newUnaskedScript(t)
