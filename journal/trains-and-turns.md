@@ -37,6 +37,7 @@ Other channels, before and after the sixth row:
 | Median wait at 5.5 texts a minute | 16 to 24 s | 5 to 7 |
 
 Through eight **real** direwolves, the three texts of `eight_friends_jam_their_channel` took 20, 108 and 27 s, in one run on a busy machine.
+Three upgraded real processes and two of 0c78beb7 passed texts in each direction on one ideal channel.
 
 ### Why a list in every frame
 
@@ -73,7 +74,7 @@ A common text is looked for only in a node's own copies. Otherwise a member coul
 
 ## A hamlet
 
-On a full-duplex radio, a text of 110 with its receipt went from 536 to 545 bytes to about 500. Of 387 bytes of envelopes in one run, the question had 90, the answer 53, the body 170 and the receipt 54.
+On a full-duplex radio, a text of 110 with its receipt went from 577 bytes to 539 (`hamlets --seconds 150 --load 0.05 --from 21`). The p99 went from 12.8 s to 10.4, and from 5.2 to 4.4 after the first minute. Of 387 bytes of envelopes in one run, the question had 90, the answer 53, the body 170 and the receipt 54.
 Across those, the text is 110, four tags 64, certificates for first letters 43 and addressing 60. Three frames add 45 each, of which IP and UDP are 28. **So 350 is out of reach** while a letter asks first and each datagram has a tag of 16 (reasoned).
 
 A half-duplex radio with collisions carries about 450 bytes of envelopes a second, and these texts need 400 to 440. Any backlog then grew by itself: senders timed out, and looked their correspondents up across the same queue. That took 18% of it.
@@ -113,6 +114,6 @@ With 10% loss, 22 of 64 are within ten minutes, where 9 were.
 
 ## What is left
 
-- Two friends still take 8 frames for a short text, and about 725 bytes. [The reasons](fewer-frames.md#what-is-left) stand.
+- Two friends still take 8 frames for a short text, and about 725 bytes (795 on real processes). [The reasons](fewer-frames.md#what-is-left) stand.
 - A file's copies are longer than a frame, so they have no common text and cross twice.
 - One pair of nodes in 256 has the same station, and contends for its turns. Nodes that cannot hear each other were not simulated.
