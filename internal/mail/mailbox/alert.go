@@ -10,6 +10,8 @@ import (
 func (b *Box) StartAlert(now time.Duration, alert mail.Alert, done func(mail.AlertState, error)) {
 	if b.wake(); b.alerts == nil {
 		done(mail.AlertState{}, b.log.Closed(now))
+	} else if b.log.Guard.Draining() { // it would pass the offers that wait for the next term
+		done(mail.AlertState{}, b.log.Unfinished(now))
 	} else {
 		b.alerts.Start(now, &alert, done)
 	}
