@@ -150,7 +150,7 @@ Terms with no order always begin a new era once the node is whole. That makes `u
 | The same, but only friends in reach store the new term | No. `without/term-at-every-friend` in the model of mail shows a void entry coming back. |
 | **Pause, keep the answers, and rule once. If a friend is off, open half again in a term that carries the ruling to it.** | Every friend stores the ruling, as the model demands. The last term adds only batches that the node's own disk has all of. No model has that last step. |
 
-Before a pause the log drains for up to 2 s, so that no call is left in doubt. With links of a few milliseconds the pause took 20 to 140 ms.
+Before a pause the log drains for up to 2.5 s, so that no call is left in doubt. Plain offers wait meanwhile. Alerts get 503, since one passed such an offer, and so do offers that come with rows. With links of a few milliseconds the pause took 20 to 140 ms.
 
 ### Mail first
 
@@ -169,6 +169,7 @@ Opening half first began every session anew. On a link of 64 kbit/s, up to 128 K
 | Case | Before | Half open |
 |---|---|---|
 | `flood`, 1,000 nodes, 180 s, seed 1, no give-up | p99 never | No violation. p99 401 ms, 99.61% within 2 s, slowest resume 10.5 s. |
+| The same with 10,000 nodes | Not run | No violation. p99 871 ms, 99.44% within 2 s. Two messages are `unknown`, and some resume is unfinished at the end. |
 | Real processes: a clinic and two of its four friends drown under load, and it is restored from a backup | It waits for a give-up | Mail flows both ways after 10.1 and 10.2 s. It is whole 2 s after the two are back. |
 | Real processes: a node that carries 1 MB of pouches loses its disk, at 64 kbit/s | 88 s | It reads new mail after 10.5 s. |
 
@@ -178,7 +179,7 @@ The search found three faults in the log's part:
 - A friend that had been given up was the only one in reach, so the node stayed closed. Such a friend is now asked again.
 - Two half-open eras had no order because of a wrong date, and that date then gave an old entry its age. No date counts between such eras.
 
-A wait for former friends is half open too, so new mail passes it. The past still waits for the owner's give-up. The search's owners make none, so it still counts such seeds as failures: 6 of the 9 that were tried.
+A wait for former friends is half open too, so new mail passes it. The past still waits for the owner's give-up, and so does an early entry for a reader with no cursor. The search's owners make none, so it still counts such seeds as failures: 6 of the 9 that were tried.
 
 ## A dead friend
 
