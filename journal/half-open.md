@@ -150,7 +150,7 @@ Terms with no order always begin a new era once the node is whole. That makes `u
 | The same, but only friends in reach store the new term | No. `without/term-at-every-friend` in the model of mail shows a void entry coming back. |
 | **Pause, keep the answers, and rule once. If a friend is off, open half again in a term that carries the ruling to it.** | Every friend stores the ruling, as the model demands. The last term adds only batches that the node's own disk has all of. No model has that last step. |
 
-Before a pause the log drains for up to 2.5 s, so that no call is left in doubt. Plain offers wait meanwhile. Alerts get 503, since one passed such an offer, and so do offers that come with rows. With links of a few milliseconds the pause took 20 to 140 ms.
+Before a pause the log drains for up to 2.5 s, so that no call is left in doubt. Offers wait meanwhile. Alerts get 503, since one passed such an offer. With links of a few milliseconds the pause took 20 to 140 ms.
 
 ### Mail first
 

@@ -10,6 +10,8 @@ import (
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/state"
 )
 
 // floodedClinic has the clinic read m1 and m2, and then lose its disk while c3 is off.
@@ -189,4 +191,24 @@ func TestAFriendThatWasGivenUpKeepsNewMailIfNoOtherCan(t *testing.T) {
 	}
 	w.opensHalf("clinic")
 	w.replies("r1", "r1")
+}
+
+func TestNoOfferIsAcceptedWithoutItsRowsAsAHalfOpenLogPauses(t *testing.T) {
+	w, accepted := floodedClinic(t, 1), map[int]bool{}
+	w.Start("c3")
+	for i := 0; !w.Node("clinic").Status().Mail.CaughtUp; i = (i + 1) % manyNotes {
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			change := state.Change{Put: []state.Put{{Key: noteKey(i), Value: []byte(now.String())}}}
+			n.CommitAndSend(now, change, labelled("home", "r", 0), func(_ mail.Accepted, err error) {
+				if row, _, _ := n.Row(now, noteKey(i)); err == nil && string(row.Value) != now.String() {
+					t.Errorf("the offer of %s was accepted without its row", now)
+				}
+				accepted[i] = accepted[i] || err == nil
+			})
+		})
+		w.Run(5 * ms)
+	}
+	if w.Run(resumption); !accepted[0] {
+		t.Error("no offer was accepted")
+	}
 }

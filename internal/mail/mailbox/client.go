@@ -34,8 +34,6 @@ func (b *Box) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted,
 	switch err := outbox.Check(&offer); {
 	case err != nil:
 		b.refuse(done, err)
-	case offer.Along != nil && b.log.Guard.Draining(): // its rows are for tables that are about to close
-		b.refuse(done, b.log.Unfinished(now))
 	case b.outbox != nil && len(b.earlyOffers) == 0 && !b.log.Guard.Draining():
 		b.desk.Send(now, now, &offer, done)
 	case b.outbox != nil || len(b.earlyOffers) < maxEarlyOffers || b.log.Guard.Pausing() && len(b.earlyOffers) < maxPausedOffers:
