@@ -317,3 +317,32 @@ func TestAnAbandonedEntryIsMarkedIfTheMailThatPassedItIsLost(t *testing.T) {
 		})
 	})
 }
+
+func TestMailThatTurnsUpAfterAHalfOpenSpellHasItsTrueAge(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		w.Run(time.Minute)
+		w.each(w.Kill, "c1", "c2")
+		sent := w.Now()
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.each(w.Kill, "c3", "clinic")
+		w.Run(time.Minute)
+		w.Wipe("clinic")
+		w.Start("clinic")
+		w.Run(resumption)
+		w.each(w.Start, "c1", "c2")
+		w.opensHalf("clinic")
+		if err := w.GiveUp("clinic", "c3"); err != nil {
+			t.Fatal(err)
+		}
+		w.opens("clinic")
+		w.Start("c3")
+		w.Run(time.Minute)
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			messages, _, err := n.Inbox(now, "", 9)
+			if len(messages) != 1 || (messages[0].Age-(w.Now()-sent)).Abs() > time.Second {
+				t.Errorf("%v after it was sent, the inbox has %+v: %v", w.Now()-sent, messages, err)
+			}
+		})
+	})
+}
