@@ -38,7 +38,7 @@ func (d *daemon) openShelf(n *node.Node) (*conversation.Shelf, *legacy.Importer)
 
 type importDriver struct{ *daemon }
 
-func (d importDriver) Call(f func(time.Duration, func(error))) error { return d.change(f) }
+func (d importDriver) Call(f func(time.Duration, func(error))) error { return d.changeFor(upkeep, f) }
 
 func (d importDriver) Opening() (opened <-chan struct{}) {
 	d.locked(func() { opened = d.pages.opened.next() })

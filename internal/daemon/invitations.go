@@ -45,7 +45,7 @@ func (d *daemon) startPorter(ctx context.Context) {
 		for wait := porterPause; pause(ctx, porterPause); {
 			grown := tray.InboxGrowth()
 			var again <-chan time.Time
-			pace, err := askPorter(d, (*invite.Porter).Tend)
+			pace, err := askPorter(upkeep, d, (*invite.Porter).Tend)
 			if _, closed := errors.AsType[*mail.Closed](err); closed {
 				again = time.After(porterRound)
 			} else if edited, failure := d.editFriends(); cmp.Or(err, failure) != nil {
@@ -66,7 +66,7 @@ func (d *daemon) startPorter(ctx context.Context) {
 }
 
 // askPorter gives the porter what the folder says, makes a call, and waits for its answer.
-func askPorter[T any](d *daemon, call func(*invite.Porter, time.Duration, func(T, error))) (none T, err error) {
+func askPorter[T any](who caller, d *daemon, call func(*invite.Porter, time.Duration, func(T, error))) (none T, err error) {
 	i := &d.invitations
 	i.turn.Lock()
 	unlock := sync.OnceFunc(i.turn.Unlock)
@@ -77,7 +77,7 @@ func askPorter[T any](d *daemon, call func(*invite.Porter, time.Duration, func(T
 	if err != nil {
 		return none, err
 	}
-	return await(d, d.ended, func(now time.Duration, done func(T, error)) {
+	return awaitFor(who, d, d.ended, func(now time.Duration, done func(T, error)) {
 		defer unlock()
 		call(&i.porter, now, done)
 	})
@@ -88,7 +88,7 @@ func (d *daemon) importInvitations() error {
 	if err != nil {
 		return err
 	}
-	err = d.change(func(now time.Duration, done func(error)) {
+	err = d.changeFor(upkeep, func(now time.Duration, done func(error)) {
 		d.heedLog(now) // if the log is closed, the porter says so
 		d.invitations.porter.Node = invite.On(d.node)
 		d.invitations.porter.Import(now, file, func(word string) bool {
@@ -152,24 +152,24 @@ func (h porterHost) Keys(name identity.Name) (latest identity.Generation, revoke
 // The methods below are [api.Invitations].
 
 func (d *daemon) Invitations() ([]client.Invitation, error) {
-	return askPorter(d, (*invite.Porter).All)
+	return askPorter(aClient, d, (*invite.Porter).All)
 }
 
 func (d *daemon) Invite(name identity.Name, address string, life time.Duration) (client.Invitation, error) {
 	defer nudge(d.invitations.wake)
-	return askPorter(d, func(p *invite.Porter, now time.Duration, done invite.Answer) {
+	return askPorter(aClient, d, func(p *invite.Porter, now time.Duration, done invite.Answer) {
 		p.Invite(now, name, address, life, done)
 	})
 }
 
 func (d *daemon) Accept(name identity.Name, address string) (client.Invitation, error) {
 	defer nudge(d.invitations.wake)
-	return askPorter(d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.Accept(now, name, address, done) })
+	return askPorter(aClient, d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.Accept(now, name, address, done) })
 }
 
 func (d *daemon) EndInvitation(name identity.Name) (client.Invitation, error) {
 	defer nudge(d.invitations.wake)
-	return askPorter(d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.End(now, name, done) })
+	return askPorter(aClient, d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.End(now, name, done) })
 }
 
 // LikelyAddress asks the system from which addresses it reaches the friends. That sends nothing.
