@@ -74,3 +74,14 @@ func TestAFriendsPauseIsNotTakenForAShortageOfProcessors(t *testing.T) {
 		}
 	})
 }
+
+func TestALongLetterIsCopiedToAFriendThatOnlyTheMeshReaches(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		net := settled(t, seed, cable("a", "k", ms, 64), cable("a", "b", ms, 2000), cable("b", "k", ms, 2000))
+		deliver(t, net, "a", "k", 5*time.Second)
+		net.SetDiskFailing("b", true)
+		net.Cut("a", "k")
+		net.Run(10 * time.Second)
+		deliverSize(t, net, "a", "k", 60_000, time.Minute)
+	})
+}
