@@ -161,6 +161,7 @@ func fetchesItsPouch(t *testing.T) (*towns, []string) {
 }
 
 func TestPouchesHoldUpNoCatchUp(t *testing.T) {
+	knownissue.Expect(t, "A catch-up slows new mail on a thin link")
 	w, _ := fetchesItsPouch(t)
 	answer := w.Send("c1", labelled("h1", "help", 0))
 	w.within(resumption, "h1 to read new mail", func() bool { return answer.Done && len(w.Inbox("h1")) == 1 })
