@@ -36,7 +36,8 @@ Other channels, before and after the sixth row:
 | The same with bursts, as direwolf sends them | 5.7; 12.7; 16.8 | 9.1; 14.0; 17.7 |
 | Median wait at 5.5 texts a minute | 16 to 24 s | 5 to 7 |
 
-Through eight **real** direwolves, the three texts of `eight_friends_jam_their_channel` took 20, 108 and 27 s, in one run on a busy machine.
+Eight **real** processes on the default channel passed a first text after 7.2 s, and then 16.2 and 16.8 a minute with 1 and 4 under way, in one run of four minutes.
+Through eight real direwolves, the three texts of `eight_friends_jam_their_channel` took 20, 108 and 27 s, in one run on a busy machine.
 Three upgraded real processes and two of 0c78beb7 passed texts in each direction on one ideal channel.
 
 ### Why a list in every frame
