@@ -33,6 +33,31 @@ The first four were measured alone at 0c78beb7, with 600 to 800 nodes on two see
 A start still waits for a witness if the node has unread mail, alerts, people or pouches, if a letter is about to fail, or if its date is missing or over an hour later. Each of those would show a client a time, or act on one, that a late witness cannot take back.
 That list is reasoned, and errs towards waiting. Without holding the earlier letters, one arrived with an age that was 30 minutes wrong.
 
+## All together
+
+Three new seeds each, with 1,000 nodes for 60 s. grid has 600 for 120 s, and the storm 2,000. No run had a violation or a refusal. The two changes to resumes below came later.
+
+| Weather | p99 before | p99 after | Times the floor, after | Worst 10 s before, s | After | Bytes a letter |
+|---|---|---|---|---|---|---|
+| grid | 1,141; 3,825; 1,995 | 663; 968; 1,083 | 2.2; 3.6; 3.7 | 7.8; 9.8; 10.1 | 2.6; 2.2; 2.1 | +1% |
+| squall | 1,092; 970; 642 | 663; 653; 456 | 2.1; 2.0; 1.5 | 1.6; 1.6; 0.8 | 0.9; 1.3; 0.6 | +6% |
+| stall | 531; 586; 524 | 422; 461; 393 | 1.5; 1.4; 1.5 | 0.7; 1.3; 0.6 | 0.5; 0.6; 0.4 | +2% |
+| social | 674; 704; 723 | 645; 681; 697 | 1.6; 1.7; 1.8 | 1.7; 1.8; 2.0 | 1.7; 1.7; 2.0 | +2% |
+| slow | 545; 1,265; 525 | 527; 1,245; 515 | 1.9; 4.5; 1.6 | 0.9; 2.0; 1.7 | 0.9; 2.0; 1.7 | 0 |
+| front | 357; 408; 388 | 345; 405; 388 | 1.5; 1.3; 1.4 | 0.5 | 0.5 | −1% |
+| storm | 450; 444; 413 | 445; 439; 411 | 1.4; 1.3; 1.3 | 1.2; 0.5; 0.5 | 1.0; 0.5; 0.5 | 0 |
+
+Control bytes rise by 12% to 18% in stall and 7% in squall, and by 4% at most elsewhere.
+A hurricane of 600 on starved processors had a p99 of 751, 785 and 750 before, and 852, 775 and 721 after, with the same load on its cores. Hamlets on 5 kbit/s radios crossed in a median of 1,987 ms before and 1,968 after, with 1% more bytes.
+On 80 **real processes** with full cores and dying relays, one run broke no promise, and had a p99 of 411. It was not compared with a run from before.
+
+## Resumes
+
+A name that returns now gets two tries with no back-off from its outage. A restarted node waits 2.5 s for a missing old anchor before it says hello, and not 6.
+At 0c78beb7, in a hurricane of 4,000, they took the resumes of over 5 s from 78 to 57 and to 62, each alone. Together, on one seed each, they take the slowest resume from 7.3 to 3.8 s in slow with 500 nodes, and from 4.5 to 3.3 s in a hurricane of 600.
+
+Ending the turns after a heal at 3.5 s took that hurricane's slowest from 16.9 to 5.8 s. It raised starved hurricanes' p99 by 2% to 9%, and has not been tried on many real processes, so it is not in.
+
 ## What failed
 
 - **A short body retraces its answer's path,** which has just worked. Over eight runs p99 fell by 0.4%, and a body could no longer get past a relay that refuses bodies.
@@ -50,9 +75,10 @@ A relay that keeps a packet until a repair was not built. In the traces that wer
 `TestLargeLettersOnSlowLinksAreOnTime` failed with either of two of these changes. Neither was the cause, since the test's network is late with a fifth of all dice, with or without them.
 A body of 64 kB was accepted just as its sender's only link failed. Its batch went into the stream of that friend, which still counted as answering. When the link came back, every later record waited 14 s behind it.
 Such a batch now stays out of the stream while the link is down, so it can be postponed. That took the late dice from 11 of 60 to 6. The rest were not traced.
+The first version of that rule also held the batch back from a friend that only the mesh reaches, for good. A seed of the search found that, and a test now covers it.
 
 ## What is left
 
-- **A start's guard.** A node with a silent friend waits 2 s before it opens, in case that friend shows its disk to be old. In grid that is nearly all of the slowest 1%, and it puts the worst 10 s just over 2 s. It guards against wrong answers, so it stays.
+- **A start's guard.** A node with a silent friend waits 2 s before it opens, in case that friend shows its disk to be old. In the traces of grid and of slow's worst seed, that was most of the slowest letters, and it puts the worst 10 s just over 2 s. It guards against wrong answers, so it stays.
 - **Airtime.** On slow radios a packet's headers take as long as its text. That is over a third of squall's and thin's p99.
 - **Longer paths.** Among far friends a path by a landmark's field is half as long again as the shortest.
