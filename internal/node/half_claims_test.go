@@ -87,3 +87,28 @@ func TestAnAlertsOwnNameWaitsWhileHalfOpenAndThenExpires(t *testing.T) {
 		t.Errorf("%+v, %v", a.Recipients.All(), err)
 	}
 }
+
+func TestALetterThatLostMailHasPassedWaitsForItsDeadline(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		w.each(w.Kill, "clinic", "h1")
+		passed := w.write(0, "m1")
+		w.Run(resumption)
+		w.each(w.Kill, "h2", "h3")
+		w.restart("home", w.Wipe)
+		w.each(w.Start, "clinic", "h1")
+		w.opensHalf("home")
+		w.become(2*resumption, "delivered", w.write(0, "m2")...)
+
+		w.Kill("h1")
+		w.restart("home", w.Wipe)
+		w.each(w.Start, "h2", "h3")
+		if err := w.GiveUp("home", "h1"); err != nil {
+			t.Fatal(err)
+		}
+		w.opens("home")
+		w.become(2*resumption, "delivered", w.write(0, "m3")...)
+		w.become(0, "pending", passed...)
+		w.reads(resumption, "m2", "m3")
+	})
+}

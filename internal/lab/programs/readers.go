@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/draw"
+	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -152,7 +153,7 @@ func (p *program) judgeReadings(j *judge) {
 				continue
 			}
 			for _, id := range kept.ids {
-				if _, had := shown[id]; !had {
+				if _, had := shown[id]; !had && !j.unknown[history.IDOf(id)] {
 					j.report(report.Loss, "reader_missed", "%s never got %s, which the inbox had for it at %s", name, id, kept.at)
 				}
 				j.counts.Checked++
