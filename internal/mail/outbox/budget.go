@@ -4,8 +4,8 @@ package outbox
 // at most, with the index of the letter's batch. The pending letters may take half of [Config.Memory], and the
 // unconfirmed ones the rest.
 const (
-	letterMemory = 1300
-	queueMemory  = 2000
+	letterMemory = 1350
+	queueMemory  = 2450
 )
 
 // share is how much of their half so many letters take, in sixteenths.
