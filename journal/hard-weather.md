@@ -82,3 +82,4 @@ The first version of that rule also held the batch back from a friend that only 
 - **A start's guard.** A node with a silent friend waits 2 s before it opens, in case that friend shows its disk to be old. In the traces of grid and of slow's worst seed, that was most of the slowest letters, and it puts the worst 10 s just over 2 s. It guards against wrong answers, so it stays.
 - **Airtime.** On slow radios a packet's headers take as long as its text. That is over a third of squall's and thin's p99.
 - **Longer paths.** Among far friends a path by a landmark's field is half as long again as the shortest.
+- **Floods of mail.** `survey --nodes 60 --from 6770001 --seeds 240` fails 10 seeds, all with a flood and all only late or refused. Eight of them failed before these changes too. The other two are 6770074 and 6770115. None was traced.
