@@ -83,3 +83,4 @@ The first version of that rule also held the batch back from a friend that only 
 - **Airtime.** On slow radios a packet's headers take as long as its text. That is over a third of squall's and thin's p99.
 - **Longer paths.** Among far friends a path by a landmark's field is half as long again as the shortest.
 - **Floods of mail.** `survey --nodes 60 --from 6770001 --seeds 240` fails 10 seeds, all with a flood and all only late or refused. Eight of them failed before these changes too. The other two are 6770074 and 6770115. None was traced.
+- **A crowd in a large town got worse.** Survey seed 791044 had 4 late letters before these changes, and 19, 49 and 19 late or refused in three builds with them. Its test allows 12. That began with the first five changes in the table, and was not traced.
