@@ -38,7 +38,8 @@ A wait acknowledges nothing. A sender that must wait therefore asks as seldom as
 | Rule | What the search found |
 |---|---|
 | As soon as the node says that it would help, if a later letter is 10 s old or the stranded one has failed | A sender that returns is often the last dark friend. It called a letter `unknown` 12 ms before the node was whole (`--aim flood`, seeds 5201098 and 665000733). |
-| **The same, but no sooner than 5 s after the node first says so** | Kept. Another 10 s would leave too little of the 30. |
+| The same, but no sooner than 5 s after the node first says so | A tester refuted it as a limit. One sleeping friend and a timer dropped a pending letter that disks still held, where a wait is right in both histories. |
+| **Only a letter that has expired or been cancelled, and after those 5 s** | Kept. In a simulated flood of 1,000 nodes (seed 77101) it delivered the same 15,417 letters with the same p99, since asking first leaves few under way. A sender that cannot wait cancels. |
 
 A letter whose last piece has never left is taken back instead. One that is provably younger than the half-open era is not, though the same rule holds for a new era: the old era may go on, and take a courier's copy.
 

@@ -68,7 +68,7 @@ Keeping the old era while half open failed: after a second loss, the same letter
 | The study's: it is `unknown` at once, and the sender's first new entry closes all its older ones | Needless failures. And a sender on an image claims too little, so delivered mail is dropped. |
 | **The sender may abandon it, and names it** | Rule 6. Only a named letter of the present boot is ever dropped. |
 
-The model lets a sender abandon at any time. The build should do so only if the node has said that the claim is otherwise good, and either the letter has failed, or a later one has waited 10 s behind it. A lone letter then waits, and arrives once the node is whole.
+The model lets a sender abandon at any time. The node does so only if the destination has said that the claim is otherwise good, the letter has failed, and a later one waits ([why](claims.md#when-to-abandon)). Any other waits, and arrives once the node is whole.
 A sender that has restarted since the letter left must wait: on an image it could abandon what it had called `delivered` (`abandon-own-boot`).
 
 ### Slow readers

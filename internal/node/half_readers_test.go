@@ -298,6 +298,10 @@ func TestAnAbandonedEntryIsMarkedIfTheMailThatPassedItIsLost(t *testing.T) {
 		w.opensHalf("clinic")
 		w.each(func(friend identity.Name) { w.Restore("home", friend) }, "h1", "h2", "h3")
 		w.write(0, "m3")
+		w.Run(10 * time.Minute)
+		reader.has("m1")
+		w.become(0, "pending", underWay...)
+		w.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, underWay[0], func(mail.Outcome, error) {}) })
 		reader.has("m1", "m3")
 		w.become(0, "unknown", underWay...)
 

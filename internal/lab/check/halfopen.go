@@ -10,9 +10,6 @@ import (
 
 // This file says what a node owes while it is half open: it has lost its disk, and some friend has yet to answer.
 
-// abandonAfter is how long a letter waits behind one that was under way at its destination's loss.
-const abandonAfter = 10 * time.Second
-
 // waysToDeliver lists each set of needs that is enough for a row to arrive: with both ends whole, or with one half open.
 func (j *judge) waysToDeliver(row int, toAccept bool) [][]need {
 	r := j.s.Traffic[row]
@@ -103,13 +100,14 @@ func (j *judge) toClaim(row int, theirs loss) []need {
 		if other == row || j.s.Traffic[other].To != r.To || m.answer != history.Accepted && !m.unsure || !j.underWayAt(other, theirs, j.h.End) {
 			continue
 		}
-		// While it is open, its sender can abandon it, unless that has restarted since.
-		open := between(dawn, min(m.settled, from.off.Next(m.offered).From))
+		// Once it has failed, its sender can abandon it, unless that has restarted since.
+		_, failed := j.deadline(other, j.h.End)
+		open := between(failed, min(m.settled, from.off.Next(m.offered).From))
 		switch {
 		case m.state == history.Expired || m.state == history.Unknown:
 			needs = append(needs, anyOf(open, between(m.settled, forever)))
 		case from.firstLook != dawn || m.unsure: // no client has seen whether it was open
-			needs = append(needs, between(dawn, from.off.Next(m.offered).From), j.provablyRead(other, theirs))
+			needs = append(needs, between(failed, from.off.Next(m.offered).From), j.provablyRead(other, theirs))
 		default:
 			needs = append(needs, anyOf(open, allOf(between(m.settled, forever), j.provablyRead(other, theirs))))
 		}
@@ -164,14 +162,13 @@ func (j *judge) halfOpenSpell(node int, own loss) scenario.Span {
 }
 
 // abandoned reports whether a row was under way when its destination lost its disk, and its sender gave it up at a time so
-// that later mail could pass. That mail must have waited, unless the row had failed.
+// that later mail could pass. The row must have failed.
 func (j *judge) abandoned(row int, at time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	soonest, _ := j.deadline(row, at)
 	passes := func(other int) bool {
 		o := &j.messages[other]
-		return other != row && j.s.Traffic[other].To == r.To && (o.answer == history.Accepted || o.unsure) && o.repeated >= m.offered &&
-			(o.offered <= at-abandonAfter || o.offered <= at && soonest <= at)
+		return other != row && j.s.Traffic[other].To == r.To && (o.answer == history.Accepted || o.unsure) && o.repeated >= m.offered && o.offered <= at && soonest <= at
 	}
 	return slices.ContainsFunc(j.lives[r.To].losses, func(own loss) bool {
 		spell := j.halfOpenSpell(r.To, own)

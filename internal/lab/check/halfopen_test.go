@@ -82,20 +82,20 @@ func TestWithNoCursorAnAcknowledgementNeedsTwoCopies(t *testing.T) {
 	}
 }
 
-func TestALetterIsAbandonedOnlyForOneThatHasWaited(t *testing.T) {
+func TestOnlyAFailedLetterIsAbandoned(t *testing.T) {
 	for name, c := range map[string]struct {
-		offered, later, friendBack float64
-		want                       []string
+		offered, deadline, friendBack float64
+		want                          []string
 	}{
-		"it was under way":       {59.9, 70, 300, nil},
-		"it had not left":        {65, 70, 300, []string{"false_status"}},
-		"the later one is fresh": {59.9, 75, 300, []string{"false_status"}},
-		"no friend was dark":     {59.9, 70, 59.5, []string{"false_status"}},
+		"it was under way":    {59.9, 20, 300, nil},
+		"it had not left":     {65, 15, 300, []string{"false_status"}},
+		"it is still pending": {59.9, 900, 300, []string{"false_status"}},
+		"no friend was dark":  {59.9, 20, 59.5, []string{"false_status"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := drowned(t, c.friendBack)
-			r.send(c.offered, 0, 2).state(81, history.Unknown)
-			r.send(c.later, 0, 2).deliver(82)
+			r.send(c.offered, 0, 2).deadline(c.deadline).state(81, history.Unknown)
+			r.send(70, 0, 2).deliver(82)
 			r.expect(t, c.want...)
 		})
 	}

@@ -164,16 +164,16 @@ func TestAnOutcomeOfAnEarlierReleaseAllowsNoClaimUntilTheNextReceipt(t *testing.
 	}
 }
 
-func TestAStrandedLetterIsAbandonedOnlyForALaterOne(t *testing.T) {
+func TestAStrandedLetterIsAbandonedOnlyOnceItHasFailed(t *testing.T) {
 	s := newScript(t)
-	s.offer(2, 1, time.Hour)
+	s.offer(2, 1, 10*time.Minute)
 	s.drownFar(0)
 	s.Wait(time.Minute)
 	s.offer(1, 1, time.Hour)
-	s.Wait(strandedPatience - time.Second)
+	s.Wait(9*time.Minute - time.Second)
 	s.outcomes("")
-	s.Wait(11 * time.Second)
-	s.outcomes("1 unknown, 2 unknown")
+	s.Wait(21 * time.Second)
+	s.outcomes("1 unconfirmed, 2 unconfirmed, 1 unknown, 2 unknown")
 	claim := &letter.Claim{Era: halfEra, Abandoned: mark.Set{{Mark: s.numbers[1], Last: s.numbers[2].Place}}}
 	s.claimed(claim)
 	s.sent("3.0 after 0 in era 77")
@@ -190,7 +190,7 @@ func TestAStrandedLetterIsAbandonedOnlyForALaterOne(t *testing.T) {
 
 func TestNothingIsAbandonedAsANodeComesInReachThatIsAboutToBeWhole(t *testing.T) {
 	s := newScript(t)
-	s.offer(1, 1, time.Hour)
+	s.offer(1, 1, time.Minute)
 	s.absent = true
 	s.Wait(time.Minute)
 	s.offer(1, 1, time.Hour)
@@ -201,9 +201,9 @@ func TestNothingIsAbandonedAsANodeComesInReachThatIsAboutToBeWhole(t *testing.T)
 	if s.Wait(leastTrial - time.Second); s.half.claim == nil || !s.half.claim.Trial {
 		t.Fatalf("%+v", s.half.claim)
 	}
-	s.outcomes("")
+	s.outcomes("1 unconfirmed")
 	s.Wait(11 * time.Second)
-	s.outcomes("1 unknown")
+	s.outcomes("1 unconfirmed, 1 unknown")
 }
 
 func TestNothingIsAbandonedIfThatWouldNotHelp(t *testing.T) {

@@ -3,16 +3,12 @@ package judge
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"harborline.example/voltmesh/internal/lab/audit/record"
 )
 
 // A node is half open after a loss, while it has one friend in reach and waits for others. It then owes the mail that
 // provably does not depend on its past.
-
-// abandonAfter is how long a letter waits behind one that was under way at its destination's loss.
-const abandonAfter = 10 * time.Second
 
 // flows is owed, for a letter that was first offered at a time. One of its ends may be half open.
 func (j *judge) flows(f *fate, offered, from record.Time) bool {
@@ -51,17 +47,16 @@ func (j *judge) holdsUp(f *fate, from record.Time) bool {
 	unseen := f.accepted == nil || j.watched(f.From) > 0
 	open := unseen || min(delivered, j.said(f, "expired"), j.said(f, "unknown")) > from
 	read := f.read != nil && f.read.At <= from && j.Clients[f.To] != record.Bare
-	return (unseen || delivered <= from+resumeWithin+readWithin) && !read || open && !j.nodes[f.From].upThrough(f.taken, from+resumeWithin)
+	return (unseen || delivered <= from+resumeWithin+readWithin) && !read || open && (from < j.deadline(f).to || !j.nodes[f.From].upThrough(f.taken, from+resumeWithin))
 }
 
 // abandoned reports whether a letter was under way when its destination lost its disk, and was given up at a time so that
-// later mail could pass. A friend of the destination must have been out of reach, and that mail must have waited unless the letter had failed.
+// later mail could pass. A friend of the destination must have been out of reach, and the letter must have failed.
 func (j *judge) abandoned(f *fate, at record.Time) bool {
 	return slices.ContainsFunc(j.losses[f.To], func(l loss) bool {
 		left := j.leftFrom(f) <= l.to || l.image && j.leftFrom(f) <= l.opens
 		return left && j.earliest(f.From, l.start)[f.To] < min(at, l.owes) && slices.ContainsFunc(j.fates, func(o fate) bool {
-			return o.From == f.From && o.To == f.To && o.index != f.index && o.taken >= f.taken &&
-				(o.taken <= at-abandonAfter || o.taken <= at && j.deadline(f).from <= at)
+			return o.From == f.From && o.To == f.To && o.index != f.index && o.taken >= f.taken && o.taken <= at && j.deadline(f).from <= at
 		})
 	})
 }
