@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -111,4 +112,31 @@ func TestALetterThatLostMailHasPassedWaitsForItsDeadline(t *testing.T) {
 		w.become(0, "pending", passed...)
 		w.reads(resumption, "m2", "m3")
 	})
+}
+
+func TestAPassedLetterIsNotUnknownThoughItsDestinationWasFull(t *testing.T) {
+	knownissue.Expect(t, "Mail from before a loss can be unknown though nothing was lost")
+	w := halfOpenTowns(t, 1)
+	w.IgnoreInbox("clinic", true)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.SetDiskFull("clinic", true)
+	passed := w.write(0, "m2")
+	w.Run(resumption)
+	w.Kill("h3")
+	w.restart("home", w.Wipe)
+	w.opensHalf("home")
+	for _, label := range labels("m", 3, 9) {
+		offer := labelled("clinic", label, 0)
+		offer.Deadline = time.Second
+		w.accept(offer)
+		w.Run(5 * time.Second)
+	}
+	w.SetDiskFull("clinic", false)
+	w.become(2*resumption, "delivered", w.write(0, "m10")...)
+	w.Start("h3")
+	w.opens("home")
+	w.Run(resumption)
+	if w.state(passed[0]) == "unknown" {
+		t.Error("it is unknown")
+	}
 }

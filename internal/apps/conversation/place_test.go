@@ -2,8 +2,11 @@ package conversation
 
 import (
 	"testing"
+	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 func TestThePageAloneLetsAHalfOpenNodeTakeMail(t *testing.T) {
@@ -24,4 +27,26 @@ func TestThePageAloneLetsAHalfOpenNodeTakeMail(t *testing.T) {
 	w.Start(farm)
 	w.until("the node to be whole", func() bool { return w.boot.Status().Mail.CaughtUp })
 	w.alwaysShows("unopened* seen new*")
+}
+
+func TestAMessageThatWasReadStaysThoughItsSenderAbandonsIt(t *testing.T) {
+	knownissue.Expect(t, "A message that was under way at a loss can leave the page")
+	w := newTown(t, sim.Options{Check: true}, clinic, "shop")
+	w.markRead(farm, w.arrive(farm, mail.Offer{}, "opened")...)
+	old := w.Send(farm, mail.Offer{To: home, Body: []byte("old"), Deadline: 5 * time.Second})
+	for w.inInbox() < 2 {
+		w.Run(100 * time.Microsecond)
+	}
+	w.Cut(clinic, farm)
+	w.wait(5 * time.Second)
+	w.markRead(farm, old.ID)
+	w.wait(5 * time.Second)
+	w.shows("opened old")
+	w.Kill("shop")
+	w.restart(w.Wipe)
+	w.Restore(clinic, farm)
+	w.arrive(farm, mail.Offer{}, "new")
+	w.Start("shop")
+	w.until("the node to be whole", func() bool { return w.boot.Status().Mail.CaughtUp })
+	w.shows("opened old new*")
 }
