@@ -24,6 +24,8 @@ type Change struct {
 	// Heir says that mail is about to be freed because these rows have what it said. They are too many for one change with
 	// that. A friend that is full takes them, as it would otherwise take the freeing alone.
 	Heir bool
+	// Bulk is for one of thousands of changes that only put rows. They share batches, each of which takes more memory than a row.
+	Bulk bool
 }
 
 // mostFreed entries always fit in the batch of a change.
@@ -106,7 +108,7 @@ func (s *Store) write(now time.Duration, p *pending, freed func(error)) (wrote b
 	firstChunks := s.writeChunks(now, p)
 	s.finish(p)
 	before := s.log.Head()
-	s.log.Together(p.size(), func() {
+	s.log.Together(p.size(), p.Bulk, func() {
 		s.writeDeletions(now, p.Delete)
 		s.writeDrops(now, p.Drop)
 		for i := range p.Put {

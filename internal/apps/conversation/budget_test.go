@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/state"
@@ -126,6 +127,19 @@ func TestMemoryIsNotUnderstated(t *testing.T) {
 		if t.Logf("a %s line takes %d bytes in the book and at most %d in the tables, and counts as %d", kind, inBook/count, inTables/count, stated/count); stated < inBook+inTables || stated > 2*(inBook+inTables) {
 			t.Error("that is too far off")
 		}
+	}
+}
+
+// The log keeps some 300 bytes in memory for each batch, which is more than a line takes.
+func TestALongHistoryIsImportedAndCopiedInFewBatches(t *testing.T) {
+	const count = 5000
+	w := started(t)
+	batches := func() uint64 { _, next := w.Disk(home).Span(disk.Own); return next }
+	before := batches()
+	w.importLines(count, client.EntryReceived)
+	w.until("the copies", func() bool { return w.shelf.total.allCopied() > 0 && w.shelf.Covered(w.Now()) })
+	if written := batches() - before; written > count/5 {
+		t.Errorf("%d lines took %d batches", count, written)
 	}
 }
 

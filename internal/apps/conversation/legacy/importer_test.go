@@ -36,8 +36,11 @@ type town struct {
 	cursor   string // at the end of the inbox
 }
 
-func newTown(t *testing.T) *town {
-	net, err := sim.New([]sim.Link{{A: home, B: clinic, Conditions: radio.Conditions{Delay: time.Millisecond, KbitPerS: 1e6}}}, sim.Options{Seed: 1, Workers: 1, Check: true})
+func newTown(t *testing.T) *town { return newTownWith(t, 0) }
+
+// newTownWith takes the memory for mail, or 0 for any amount.
+func newTownWith(t *testing.T, memory int64) *town {
+	net, err := sim.New([]sim.Link{{A: home, B: clinic, Conditions: radio.Conditions{Delay: time.Millisecond, KbitPerS: 1e6}}}, sim.Options{Seed: 1, Workers: 1, Check: true, Memory: memory})
 	check(t, err)
 	net.IgnoreInbox(home, true)
 	net.Settle(sim.SettleLimit)
@@ -120,6 +123,10 @@ func (w *town) shows(want string) {
 	var got []string
 	check(w.T, w.use(func(b *conversation.Book, now time.Duration, done func(error)) {
 		page, err := b.Read(now, "")
+		for rest := page; rest.More && err == nil; {
+			rest, err = b.Read(now, rest.Cursor)
+			page.Entries = append(page.Entries, rest.Entries...)
+		}
 		for _, e := range page.Entries {
 			if got = append(got, string(e.Body)+string(e.State)); e.Unread {
 				got[len(got)-1] += "*"
@@ -434,6 +441,26 @@ func TestAFullDiskKeepsTheFileUntilThereIsRoom(t *testing.T) {
 	w.Disk(home).SetFree(1 << 30)
 	check(t, w.round(w.Context()))
 	w.shows("old new*")
+}
+
+func TestAnImportThatWasCutOffDropsNothing(t *testing.T) {
+	const count = 2000 // more than that memory allows
+	w := newTownWith(t, 1<<20)
+	check(t, w.boot())
+	var lines []*line
+	var texts []string
+	for n := range int64(count) {
+		l := sent(fmt.Sprint(n), n+1)
+		lines, texts = append(lines, l, outcome(l)), append(texts, string(l.Body), "delivered")
+	}
+	w.write(0, linesFile, encode(lines...))
+	r, b := &round{Importer: w.importer}, newBook(newErasures())
+	r.begin()
+	check(t, b.readFiles(folders(w.dir, mail.OwnTray), r.termOf()))
+	check(t, errors.Join((&writer{round: r, book: b}).addFiles(), r.confirm()))
+	check(t, w.boot())
+	w.wait(time.Minute)
+	w.shows(strings.Join(texts, " "))
 }
 
 func FuzzLinesAndErasures(f *testing.F) {
