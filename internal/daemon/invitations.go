@@ -169,7 +169,13 @@ func (d *daemon) Accept(name identity.Name, address string) (client.Invitation, 
 
 func (d *daemon) EndInvitation(name identity.Name) (client.Invitation, error) {
 	defer nudge(d.invitations.wake)
-	return askPorter(aClient, d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.End(now, name, done) })
+	i, err := askPorter(aClient, d, func(p *invite.Porter, now time.Duration, done invite.Answer) { p.End(now, name, done) })
+	if err == nil && i.State == client.InvitationWithdrawn {
+		if err := folder.NoteWithdrawal(d.options.Dir, name); err != nil {
+			d.log.Printf("only data/ has the withdrawal of the invitation to %s: %v", name, err)
+		}
+	}
+	return i, err
 }
 
 // LikelyAddress asks the system from which addresses it reaches the friends. That sends nothing.

@@ -11,8 +11,9 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 )
 
-// removalsFile has a line for each time that a friend was removed, which takes back the owner's yes to that name.
-// A command can do that while the node is stopped, and the friend list shows nothing of a name that has come and gone.
+// removalsFile has a line for each time that the owner took back her yes to a name. A command can remove a friend while the
+// node is stopped, and the friend list shows nothing of a name that has come and gone. A withdrawal with no friend in
+// reach has no copy, and would be lost with data/.
 const removalsFile = "invitations.removed"
 
 func oldInvitationsIn(dir string) Small { return Small{Path: filepath.Join(dir, "invitations.json")} }
@@ -40,6 +41,11 @@ func Removals(dir string) (map[identity.Name]int, error) {
 		counts[identity.Name(name)]++
 	}
 	return counts, err
+}
+
+// NoteWithdrawal counts as a removal of the name.
+func NoteWithdrawal(dir string, name identity.Name) error {
+	return editing(dir, func() error { return noteRemoval(dir, name) })
 }
 
 func readRemovals(dir string) (string, error) {
