@@ -39,7 +39,7 @@ A reader that only a given-up friend knew could not be removed, and came back wi
 Writing it only when the log is known to lack something was not chosen, since a node on an image does not know. The price is that a mistyped name takes a tombstone. Once there are too many, such a removal writes nothing.
 
 People had the same fault, but a person's tombstone needs her tray, which only the missing row has. So the name gets a tombstone of its own. An opening that finds her row older than that removes her, with a deletion that has the same stamp.
-To delete the row itself would have listed her mail under a stand-in name, and a deletion as of the opening would take mail from after the call. If the name has been given again by then, the later row hides hers, and her mail does get a stand-in name.
+To delete the row itself would have listed her mail under a stand-in name, and a deletion as of the opening would take mail from after the call. If the name has been given again by then, the later row hides hers. That was first called a limit, but the tables keep both writes, so the opening looks at each.
 
 Tallies have no removal by name. Their rows are dropped with their alert. The search's programs now take "no such name" as a removal that binds the node.
 

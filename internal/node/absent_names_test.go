@@ -78,3 +78,24 @@ func TestRemovingAPersonWhomOnlyAGivenUpFriendKnowsKeepsHerAway(t *testing.T) {
 		})
 	})
 }
+
+func TestRemovingAnAbsentPersonHoldsThoughHerNameIsGivenAgain(t *testing.T) {
+	t.Parallel()
+	first, second := mail.Person{Name: "ana", Tray: 0xab}, mail.Person{Name: "ana", Tray: 0xac}
+	w := knownOnlyToC1(t, func(w *towns) {
+		w.adds(first, nil)
+		w.become(resumption, "delivered", w.accept(forPerson("ana", "to ana", 0)).ID)
+	})
+	err := w.changesPeople(func(all mailbox.People, now time.Duration, done func(error)) { all.RemoveAbsent(now, "ana", done) })
+	if !errors.Is(err, mail.ErrNoSuchPerson) {
+		t.Fatal(err)
+	}
+	w.adds(second, nil)
+	w.afterC1IsBack(func() {
+		w.Do("clinic", func(n *node.Node, now time.Duration) {
+			if all, err := n.People().All(now); len(all) != 1 || all[0] != second || !n.Tray(first.Tray).Empty() {
+				t.Errorf("it lists %v, and the first ana has no mail: %v; %v", all, n.Tray(first.Tray).Empty(), err)
+			}
+		})
+	})
+}
