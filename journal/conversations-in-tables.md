@@ -54,7 +54,7 @@ Friends got no local bytes, but four things went on as if they did.
 Imported rows are born before every deletion, so the import can run any number of times: on an old copy of the folder, or on notes that a friend brings weeks later. The files go once the rows are synced, and the notes of lines once the rows have copies. The notes of erasures stay, and filter the inbox.
 
 9ca07a8 could hide one of a person's two files, and an erasure then missed it. The old remedy compared the runs of the two files, which the log often cannot place. But the erasure's note has a place in the log, and so has each cursor in the hidden file. A line that came before an erasure of the other file is now erased, whatever its run.
-One case is left: the hidden file came back into use and was written afresh after the erasure, which drops its old cursors, and the log cannot place the line's run either. Take a line that was read before the erasure, and one that came and was read after it. Both leave a run that nothing can place, a number in an unknown term, and a last cursor that is later than the erasure. Only their times differ, and the erasure has none. So mail is kept. Nobody has yet tried to refute that.
+One case is left: the hidden file came back into use and was written afresh after the erasure, which drops its old cursors, and the log cannot place the line's run either. Take a line that was read before the erasure, and one that came and was read after it. Both leave a run that nothing can place, a number in an unknown term, and a last cursor that is later than the erasure. Only their times differ, and the erasure has none. So mail is kept. A second reader did not refute that. A later line of the same file that the log can place before the erasure would settle some cases, which is not built.
 
 ## Measurements
 
@@ -83,6 +83,8 @@ A received line takes 110 bytes in the book and at most 136 in the tables, and a
 - A message's `Turn` looked like its place in the inbox. It is its sender's number, so conversations with two homes came out in the wrong order.
 - A line that got its copy late was called covered while its outcome had none. After a lost disk it read `unknown`.
 - A line that a full disk had cost its row stayed on open pages, and could not be marked (seed 813001052).
+- Only the lines were counted toward an import's memory. With fewer than two roomy friends each change begins a batch, which takes some 300 bytes until a trim, and a line is written once more for its copy. The upgrade of 38,000 lines took 42 MiB, and killed a router at every start. With shared batches, 40,000 take 25 MiB (real processes).
+- A start after an import that was cut off took the lines for past the budget, as the allowance comes last.
 
 ## The search
 

@@ -44,7 +44,7 @@ A talk is a row. It is written in one change with the letters that it frees, and
 - **The merge** takes the talk that was opened last, and of one talk its end. An owner's no on the disk that went on always wins, since a clock may be behind.
 - **A letter's key is new at each try.** The store skips the change of a repeated key, so a row that an image or an import brings back would owe its letter for ever.
 - **The book's clock** has a row of its own. Writing every talk again each ten minutes would be too much for a radio.
-- **`invitations.removed` stays.** A command can add and remove a friend while the node is stopped, and the list then shows nothing.
+- **`invitations.removed` stays.** A command can add and remove a friend while the node is stopped, and the list then shows nothing. A withdrawal gets a line too: with no friend in reach its row has no copy, and a lost `data/` reopened the invitation.
 - **A half-open node** answers 503, as any talk may have ended at a dark friend.
 
 ## What the tests found

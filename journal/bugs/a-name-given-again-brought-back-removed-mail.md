@@ -7,5 +7,5 @@
 - **If 0c78beb7 itself gave the name again,** her tray is known to be removed, but not when. To erase all that turns up for it would lose mail that came while the log lacked the removal.
   But the successor's row knew of the removal. If the log had as much when a letter came as when that row was written, the letter is from before the removal. The log's account of its late stretches and forks can tell that, so nothing is written for it.
 - **Not chosen** (reasoned). Reading the removal's own record, which any trim takes. Or taking the successor's row as the removal's place, which erases such later mail.
-- **What is left** takes a fork of the letter's term, or older records that came back between the letter and that row. The removal was then either among those records or later than the letter, and once its record is trimmed no disk differs. The letter is kept, under a stand-in name. Nobody else has yet tried to refute that.
+- **What is left** takes a fork of the letter's term, or older records that came back between the letter and that row. The removal was then either among those records or later than the letter, and once its record is trimmed no disk differs. The letter is kept, under a stand-in name. A second reader did not refute that for a trimmed log. Until the trim, the record would tell.
 - **Tests.** `TestGivingANameAgainKeepsWhatAnEarlierReleasesRemovalCovers`, `TestAnEarlierReleasesRemovalHoldsThoughThatReleaseGaveTheNameAgain`, and both cases of the script `upgrade_brings_back_the_mail_of_a_names_last_holder`.
