@@ -71,6 +71,20 @@ Keeping the old era while half open failed: after a second loss, the same letter
 The model lets a sender abandon at any time. The node does so only if the destination has said that the claim is otherwise good, the letter has failed, and a later one waits ([why](claims.md#when-to-abandon)). Any other waits, and arrives once the node is whole.
 A sender that has restarted since the letter left must wait: on an image it could abandon what it had called `delivered` (`abandon-own-boot`).
 
+### A sender's old letters that are in hand
+
+At first a half-open outbox ignored all old records. On real processes, one lost disk and one friend that was off for 20 s then gave four wrong answers, though the other friend had brought the records.
+A cancelled letter or alert arrived once its key was repeated. `delivered` went back to `pending` and `unconfirmed`. A key was accepted with a second body, and the first message then became `unknown`. And a newer letter passed one that had never left, which so never arrived.
+The judges had excused the second and the last as the price of working half open. But a refusal or a wait is right whatever the dark friend holds.
+
+| Option | Cost |
+|---|---|
+| Refuse every key, and hold all new mail | Always right, but the node then sends nothing. |
+| Send the old letters that are in hand first | Their cancel may be dark. |
+| **Refuse a key whose end is in hand, and hold mail behind a pending letter that is** | Mail to that name waits until the node is whole or the old deadline passes. What is only at dark friends is still not seen. |
+
+That rest is in the known issues. Keys that name the node's term would show which offers are new. The model has none of this, as its half-open sender has no old letter in hand, and waiting longer is always allowed there.
+
 ### Slow readers
 
 | Option | Senders that flow after 120 s unread | Cost |

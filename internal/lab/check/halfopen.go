@@ -24,7 +24,7 @@ func (j *judge) waysToDeliver(row int, toAccept bool) [][]need {
 	}
 	// The node cannot tell a key's first try from a repeat, so the destination must be sure to know one.
 	for _, own := range from.losses {
-		if own.To <= j.messages[row].offered {
+		if own.To <= j.messages[row].offered && !j.behindOldRow(row, own) {
 			ways = append(ways, slices.Concat(always, j.toOpenHalf(r.From, own.To), []need{clearOf(to.behind), j.knowsItsPast(r.To)}))
 		}
 	}
@@ -146,14 +146,18 @@ func (j *judge) provablyRead(row int, own loss) need {
 	return anyOf(allButOne...)
 }
 
+// prompt reports whether a friend can give a node all its copies at once, while their link is up.
+func (j *judge) prompt(node int, e scenario.Edge) bool {
+	l := j.worstOf(e.Link)
+	return l.Loss <= promptLoss && l.Delay <= promptDelay && !l.OnlyADials && j.copyTime(node, e) <= failWithin
+}
+
 // halfOpenSpell is when a node may have been half open after a loss. That ends as its last friend comes in reach, if each can
 // give it all its copies at once.
 func (j *judge) halfOpenSpell(node int, own loss) scenario.Span {
 	spell := scenario.Span{From: j.lives[node].off.Next(own.killed - 1).To, To: own.caughtUp}
 	slow := func(e scenario.Edge) bool {
-		l := j.worstOf(e.Link)
-		return l.Loss > promptLoss || l.Delay > promptDelay || l.OnlyADials || j.copyTime(node, e) > failWithin ||
-			!j.timeline.Links[e.Link].Union(j.lives[e.Friend].full).UpThrough(own.caughtUp-resumeWithin, own.caughtUp)
+		return !j.prompt(node, e) || !j.timeline.Links[e.Link].Union(j.lives[e.Friend].full).UpThrough(own.caughtUp-resumeWithin, own.caughtUp)
 	}
 	if !own.image && !own.backup && own.caughtUp != forever && !slices.ContainsFunc(j.edges[node], slow) {
 		spell.To -= resumeWithin
@@ -183,7 +187,7 @@ func (j *judge) outrun(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	return slices.ContainsFunc(j.lives[r.From].losses, func(own loss) bool {
 		spell := j.halfOpenSpell(r.From, own)
-		return m.offered <= own.lacksUntil() && slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
+		return m.offered <= own.lacksUntil() && !j.inHand(row, own, by) && slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
 			o := &j.messages[other]
 			blind := o.unsure && max(spell.From, o.offered) < min(spell.To, o.answered)
 			return other != row && j.s.Traffic[other].To == r.To && o.offered <= by && (o.partial > max(own.To, m.offered) || blind)
@@ -195,7 +199,10 @@ func (j *judge) outrun(row int, by time.Duration) bool {
 // the first try. A cursor must have been warned.
 func (j *judge) startedAgain(row int, o history.Outcome) bool {
 	told := o.Warned || o.Polled || j.h.Clients.Of(j.s.Traffic[row].From) == scenario.NoCursor
-	return told && o.State != history.Forgotten && j.repeatedHalfOpen(row, o.At, o.At)
+	known := slices.ContainsFunc(j.lives[j.s.Traffic[row].From].losses, func(own loss) bool {
+		return j.inHand(row, own, o.At) && j.endFollowed(row, own)
+	})
+	return told && !known && o.State != history.Forgotten && j.repeatedHalfOpen(row, o.At, o.At)
 }
 
 // repeatedHalfOpen reports whether a row's sender took a repeat of it while half open, after a loss that came between its first

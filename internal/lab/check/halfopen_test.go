@@ -129,3 +129,33 @@ func TestAnOutcomeMayComeAgainOnlyWithAWarningAndForAKeyThatWasRepeatedHalfOpen(
 		})
 	}
 }
+
+func TestNothingIsExcusedThatARecordInHandWouldAvoid(t *testing.T) {
+	for name, c := range map[string]struct {
+		play func(r run)
+		want []string
+	}{
+		"a letter is outrun": {func(r run) {
+			r.outage(scenario.Cut, 0, 40, 70)
+			r.send(50, 2, 0).deadline(300).state(350, history.Expired)
+			r.send(100, 2, 0).halfOpen().deliver(101)
+		}, []string{"late_resume"}},
+		"later mail waits for it": {func(r run) {
+			r.outage(scenario.Cut, 0, 40, 70)
+			r.send(50, 2, 0).deadline(900).deliver(301)
+			r.send(100, 2, 0).deadline(900).halfOpen().deliver(302)
+		}, nil},
+		"an outcome comes again": {func(r run) {
+			l := r.send(10, 2, 0).deliver(11)
+			l.call(100, history.Repeat, history.Accepted, l.id()).state(101, history.Delivered)
+			r.h.FollowUps[0].Partial, r.h.Outcomes[1].Warned = true, true
+		}, []string{"false_status"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := drowned(t, 300)
+			c.play(r)
+			r.h.Offers[0].Copies = 3
+			r.expect(t, c.want...)
+		})
+	}
+}

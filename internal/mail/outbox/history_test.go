@@ -23,6 +23,13 @@ func (s *script) drown() {
 	}
 }
 
+// drownBlindly is like drown, as if only the friend that is off had the old letters.
+func (s *script) drownBlindly() {
+	s.Helper()
+	s.drown()
+	s.o.history.old = newOldLetters()
+}
+
 func (s *script) becomeWhole() {
 	s.Helper()
 	s.Friends[2].Dark = false
@@ -48,7 +55,7 @@ func (s *script) offerKeyed(key string, deadline time.Duration) {
 func TestAHalfOpenSenderLetsNoVerdictBeForgottenUnlessTheNameIsCrowded(t *testing.T) {
 	s := newScript(t)
 	s.offer(1, 1, time.Hour)
-	s.drown()
+	s.drownBlindly()
 	s.offer(1, 1, time.Hour)
 	if s.sent("2.0 after 0"); !s.requests[0].Oldest.None() {
 		t.Errorf("%+v", s.requests[0].Oldest)
@@ -101,7 +108,7 @@ func TestACursorIsWarnedOnlyOfWhatMayRepeatAHiddenOutcome(t *testing.T) {
 		if list, err := s.o.Outcomes(&cursor, &feed.Names{}, 10); len(list) != 1 {
 			t.Fatal(err)
 		}
-		s.drown()
+		s.drownBlindly()
 		s.offerKeyed("a", time.Minute)
 		c.then(s)
 		if list, err := s.o.Outcomes(&cursor, &feed.Names{}, 10); err != c.want || err == nil && len(list) != 1 {
@@ -130,7 +137,7 @@ func TestOldLettersThatANewOneMayHavePassedNeverLeave(t *testing.T) {
 	s.absent = true
 	s.Wait(time.Minute)
 	s.offer(1, 1, time.Hour)
-	s.drown()
+	s.drownBlindly()
 	s.absent = false
 	s.offer(1, 1, time.Hour)
 	s.sent("3.0 after 0")
@@ -168,7 +175,7 @@ func TestAKeyThatWasRepeatedWhileHalfOpenHasOneLetter(t *testing.T) {
 		s := newScript(t)
 		s.offerKeyed("a", time.Hour)
 		s.say(letter.Taken, 1)
-		s.drown()
+		s.drownBlindly()
 		s.absent = true
 		s.offerKeyed("a", time.Hour)
 		s.becomeWhole()
@@ -192,7 +199,7 @@ func TestAKeyThatWasRepeatedWhileHalfOpenHasOneLetter(t *testing.T) {
 		s.absent = true
 		s.offerKeyed("a", time.Second)
 		s.Wait(2 * time.Second)
-		s.drown()
+		s.drownBlindly()
 		s.offerKeyed("a", time.Hour)
 		s.becomeWhole()
 		s.absent = false

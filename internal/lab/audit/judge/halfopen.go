@@ -18,8 +18,10 @@ func (j *judge) flows(f *fate, offered, from record.Time) bool {
 	if f.From == f.To || !j.joined(f.From, f.To, from) {
 		return false
 	}
-	if _, works := j.worksHalfOpen(f.From, f.To, offered, from); works {
-		return true
+	if l, works := j.worksHalfOpen(f.From, f.To, offered, from); works {
+		return !slices.ContainsFunc(j.fates, func(o fate) bool { // it may take an earlier letter for pending
+			return o.From == f.From && o.To == f.To && o.index != f.index && o.taken <= l.to && !j.endFollowed(&o, l)
+		})
 	}
 	l, works := j.worksHalfOpen(f.To, f.From, offered, from)
 	return works && !f.Couriers && !slices.ContainsFunc(j.fates, func(o fate) bool {
@@ -64,18 +66,34 @@ func (j *judge) abandoned(f *fate, at record.Time) bool {
 // outrun reports whether a letter's sender lost its disk, and then accepted mail for the same name while it was half open.
 func (j *judge) outrun(f *fate) bool {
 	l, lost := j.lost(f.From, f.taken, never)
-	return lost && slices.ContainsFunc(j.fates, func(o fate) bool {
+	return lost && !j.inHand(f, l) && slices.ContainsFunc(j.fates, func(o fate) bool {
 		return o.From == f.From && o.To == f.To && o.index != f.index && slices.ContainsFunc(o.Calls, func(c record.Call) bool {
 			return c.Begun > l.to && c.Status == http.StatusAccepted && c.Partial
 		})
 	})
 }
 
+// inHand reports whether a letter's sender surely had its record back while it was half open after its only loss. The letter
+// had copies at two friends, and at most one friend was ever out of reach.
+func (j *judge) inHand(f *fate, l loss) bool {
+	after := j.inReach(f.From, l.start+resumeWithin, max(l.opens, l.start+resumeWithin))
+	sure := slices.DeleteFunc(j.inReach(f.From, f.taken, l.from-1), func(friend string) bool {
+		return !slices.Contains(after, friend) || len(j.losses[friend]) > 0 || !j.nodes[friend].upThrough(f.taken, l.opens)
+	})
+	return len(j.losses[f.From]) == 1 && !l.image && f.accepted != nil && f.accepted.Copies > 2 && len(sure) >= len(j.friends[f.From])-1
+}
+
+// endFollowed reports whether a letter was settled before a loss, and each friend with its record has that of its end too.
+func (j *judge) endFollowed(f *fate, l loss) bool {
+	settled := min(j.said(f, "delivered"), j.said(f, "expired"), j.said(f, "unknown"))
+	return settled < l.from-readWithin && len(j.inReach(f.From, f.taken, settled+readWithin)) == len(j.friends[f.From])
+}
+
 // startedAgain returns the loss after which, by a time, a half-open sender took a repeat for a new message, as it lacked the
 // earlier tries.
 func (j *judge) startedAgain(f *fate, by record.Time) (after loss, found bool) {
 	for _, l := range j.losses[f.From] {
-		if c, ok := f.firstRepeatAfter(l); ok && c.Partial && c.Begun <= by {
+		if c, ok := f.firstRepeatAfter(l); ok && c.Partial && c.Begun <= by && !(j.inHand(f, l) && j.endFollowed(f, l)) {
 			after, found = l, true
 		}
 	}
@@ -93,9 +111,9 @@ func (f *fate) firstRepeatAfter(l loss) (_ record.Call, found bool) {
 
 // isOfRepeat reports whether a state is that of such a repeat, and agrees with the one before. A cursor must have been warned.
 func (j *judge) isOfRepeat(f *fate, before string, s record.State) bool {
-	_, again := j.startedAgain(f, s.At)
+	l, again := j.startedAgain(f, s.At)
 	both := []string{before, s.State}
-	return again && (s.Warned || j.forgetsOutcomes(f.From)) && !(slices.Contains(both, "delivered") && slices.Contains(both, "expired"))
+	return again && (s.State == before || s.At <= l.opens+readWithin) && (s.Warned || j.forgetsOutcomes(f.From)) && !(slices.Contains(both, "delivered") && slices.Contains(both, "expired"))
 }
 
 // repeatedBehind reports whether a letter was outrun, and by a time a repeat had given it a place behind another.

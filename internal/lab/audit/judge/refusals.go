@@ -13,7 +13,8 @@ func (j *judge) checkRefusals(f *fate, floodOver record.Time) {
 	for _, c := range f.Calls {
 		refused := c.Status == http.StatusTooManyRequests || c.Status == http.StatusServiceUnavailable && !j.mayFetch(f.From, c.Begun, c.Done)
 		flooded := !f.Urgent && j.Flooded(f.Letter) && c.Begun < floodOver+resumeWithin
-		if refused && !flooded && j.flows(f, c.Begun, c.Begun-resumeWithin) && j.flows(f, c.Begun, c.Done-resumeWithin) {
+		first := min(c.Begun, f.taken) // a repeat depends on the past that has its first try
+		if refused && !flooded && j.flows(f, first, c.Begun-resumeWithin) && j.flows(f, first, c.Done-resumeWithin) {
 			j.found(offersAreTaken, "%s got %d at %s: %s", f, c.Status, at(c.Done), c.Error)
 		}
 	}

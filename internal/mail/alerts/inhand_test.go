@@ -1,0 +1,38 @@
+package alerts
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
+)
+
+func (s *script) HearOld(record maillog.Record) {
+	s.outbox.HearOld(record)
+	s.alerts.HearOld(record)
+}
+
+func TestAHalfOpenNodeDoesNotStartACancelledAlertAgain(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	for _, key := range []string{"drill", "water"} {
+		if err := s.startAlert(alertTo(key, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.cancelAlert("drill")
+	s.Wait(time.Second)
+	s.Friends[2].Dark = true
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+	if s.Wait(12 * time.Second); !s.Log.HalfOpen() {
+		t.Fatal("it is not half open")
+	}
+	for key, want := range map[string]error{"drill": mail.ErrCatchingUp, "water": nil, "new": nil} {
+		if err := s.startAlert(alertTo(key, 0)); !errors.Is(err, want) {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+}
