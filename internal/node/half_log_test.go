@@ -212,3 +212,29 @@ func TestNoOfferIsAcceptedWithoutItsRowsAsAHalfOpenLogPauses(t *testing.T) {
 		t.Error("no offer was accepted")
 	}
 }
+
+func TestADateThatIsSetJustBeforeANodeOpensHalfAgesNoOldLetter(t *testing.T) {
+	for name, restarts := range map[string]bool{"in one boot": false, "with a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 3, 10_000)
+			w.Kill("home")
+			if answer := w.try("clinic", mail.Offer{To: "home", Body: []byte("r1"), Deadline: time.Hour}); answer.Err != nil {
+				t.Fatal(answer.Err)
+			}
+			w.Kill("c3")
+			w.restart("clinic", w.Wipe)
+			w.Run(3 * time.Second)
+			w.StepClock("clinic", 24*time.Hour)
+			w.opensHalf("clinic")
+			w.deliverFrom("h1", "m1")
+			if restarts {
+				w.restart("clinic")
+			}
+			w.Start("c3")
+			w.opens("clinic")
+			w.Start("home")
+			w.Run(resumption)
+			w.replies("r2", "r1", "r2")
+		})
+	}
+}
