@@ -213,6 +213,28 @@ func TestNoOfferIsAcceptedWithoutItsRowsAsAHalfOpenLogPauses(t *testing.T) {
 	}
 }
 
+// c1 dies once it has answered, so the catch-up is left with a proposal that no friend can store.
+func TestAFriendThatWasGivenUpKeepsNewMailIfItReturnsDuringAProposal(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := twoTowns(t, seed, 2, 10_000)
+		w.Kill("c2")
+		w.restart("clinic", w.Wipe)
+		w.Run(3 * time.Second)
+		w.Kill("c1")
+		w.Run(resumption)
+		if err := w.GiveUp("clinic", "c2"); err != nil {
+			t.Fatal(err)
+		}
+		w.Run(resumption)
+		w.Start("c2")
+		w.opensHalf("clinic")
+		w.replies("r1", "r1")
+		w.Start("c1")
+		w.opens("clinic")
+		w.replies("r2", "r1", "r2")
+	})
+}
+
 func TestADateThatIsSetJustBeforeANodeOpensHalfAgesNoOldLetter(t *testing.T) {
 	for name, restarts := range map[string]bool{"in one boot": false, "with a restart": true} {
 		t.Run(name, func(t *testing.T) {

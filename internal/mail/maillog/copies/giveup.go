@@ -61,6 +61,16 @@ func (g *Guard) reprieve(f *friend) bool {
 	return !f.givenUp
 }
 
+// seekKeeper has given-up friends asked again while no other is in reach. Their answers count only before a choice, so
+// one that no friend is there to store is dropped.
+func (g *Guard) seekKeeper(now time.Duration) {
+	c := g.catchUp
+	g.roster.lacksKeeper = c != nil && c.stage != agreed && g.roster.present == 0 && c.absent() != 0
+	if g.roster.lacksKeeper && c.stage != asking && g.roster.those(func(f *friend) bool { return f.givenUp && f.up && !f.storeless }) != 0 {
+		g.chooseAgain(now)
+	}
+}
+
 // endReprieves gives such a friend up again once it stops answering.
 func (g *Guard) endReprieves(now time.Duration) {
 	for _, name := range g.state.GivenUp {
