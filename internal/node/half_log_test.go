@@ -260,3 +260,23 @@ func TestADateThatIsSetJustBeforeANodeOpensHalfAgesNoOldLetter(t *testing.T) {
 		})
 	}
 }
+
+// The second replacement meets only c2, which has nothing of the first term or of the first replacement.
+func TestMailFromBeforeTwoHalfOpenErasWithNoOrderHasItsTrueAge(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("c2")
+	accepted := w.Now()
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.drownClinic()
+	w.deliverFrom("h1", "m2")
+	w.Run(2 * time.Minute)
+	w.Kill("c1")
+	w.restart("clinic", w.Wipe, func(identity.Name) { w.Wipe("c2"); w.Start("c2") })
+	w.opensHalf("clinic")
+	w.replies("r1", "r1")
+	w.Start("c1")
+	w.opens("clinic")
+	if m := w.clinicsMail(); len(m) != 2 || (m[0].Age-(w.Now()-accepted)).Abs() > time.Second {
+		t.Errorf("%v after the first was sent, the inbox has %+v", w.Now()-accepted, m)
+	}
+}
