@@ -85,6 +85,7 @@ A received line takes 110 bytes in the book and at most 136 in the tables, and a
 - A line that a full disk had cost its row stayed on open pages, and could not be marked (seed 813001052).
 - Only the lines were counted toward an import's memory. With fewer than two roomy friends each change begins a batch, which takes some 300 bytes until a trim, and a line is written once more for its copy. The upgrade of 38,000 lines took 42 MiB, and killed a router at every start. With shared batches, 40,000 take 25 MiB (real processes).
 - A start after an import that was cut off took the lines for past the budget, as the allowance comes last.
+- A file within the disk's budget was taken to fit it as rows too. But a short line now counts about a tenth more, so the upgrade dropped half of a history that was nearly full. The allowance is now what the imported lines count as, in bytes as in memory.
 
 ## The search
 

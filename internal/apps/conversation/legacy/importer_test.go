@@ -323,7 +323,7 @@ func TestAnErasureInTheStandInTakesWhatOnlyTheDiskHad(t *testing.T) {
 	lines := w.get("read", "unread", "since")
 	w.emptyInbox()
 	since := *lines[2]
-	since.Inherited, since.Shown = &inheritance{}, true
+	since.Inherited, since.Shown = &struct{}{}, true
 	w.write(0, linesFile, encode(lines[0], lines[1], shown(lines[0]), sent("sent", 1)))
 	w.write(1, linesFile, encode(&since))
 	w.write(1, owedFile, fmt.Append(nil, nameHash("clinic")))

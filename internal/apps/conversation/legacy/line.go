@@ -33,15 +33,10 @@ type line struct {
 	Holds     []hash          `json:"holds"`     // the received messages of a file that was written afresh
 	Removed   []hash          `json:"removed"`   // those that went while the inbox may have had them past the cursor
 	Spans     map[uint64]span `json:"spans"`     // how far each run's messages have been in the file
-	Inherited *inheritance    `json:"inherited"` // only 0c78beb7 wrote it
+	Inherited *struct{}       `json:"inherited"` // only 0c78beb7 wrote it
 	NotedIn   uint64          `json:"noted_in"`  // the term in which a note was made; likewise
 
 	fromNote, damaged bool
-}
-
-// An inheritance is the history that a book had besides the budget.
-type inheritance struct {
-	Bytes int64 `json:"bytes"`
 }
 
 type hash uint64
