@@ -280,3 +280,47 @@ func TestMailFromBeforeTwoHalfOpenErasWithNoOrderHasItsTrueAge(t *testing.T) {
 		t.Errorf("%v after the first was sent, the inbox has %+v", w.Now()-accepted, m)
 	}
 }
+
+// Home sends m1 while it is half open itself, and is whole again before the clinic is replaced.
+func TestALetterFromItsSendersHalfOpenSpellGivesWayOnceItIsCancelled(t *testing.T) {
+	w := halfOpenTowns(t, 1)
+	w.Run(5 * time.Second)
+	w.Cut("home", "h3")
+	w.Cut("c3", "h3")
+	w.restart("home", w.Wipe)
+	w.opensHalf("home")
+	underWay := w.write(0, "m1")[0]
+	for w.unread() == 0 {
+		w.Run(100 * time.Microsecond)
+	}
+	w.each(w.Kill, "clinic", "c3")
+	w.Restore("home", "h3")
+	w.opens("home")
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.opensHalf("clinic")
+	w.cancels(underWay)
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.become(0, "unknown", underWay)
+	w.Start("c3")
+	w.opens("clinic")
+	w.reads(resumption, "m2")
+}
+
+func TestAPassedLetterWaitsForItsDeadlineThoughItsDestinationIsFull(t *testing.T) {
+	knownissue.Expect(t, "A message that later mail has passed fails early if its destination is short of room")
+	w := halfOpenTowns(t, 1)
+	w.each(w.Kill, "clinic", "h1")
+	passed := w.write(0, "m1")
+	w.Run(resumption)
+	w.each(w.Kill, "h2", "h3")
+	w.restart("home", w.Wipe)
+	w.each(w.Start, "clinic", "h1")
+	w.opensHalf("home")
+	w.become(2*resumption, "delivered", w.write(0, labels("m", 2, 20)...)...)
+	w.SetDiskFull("clinic", true)
+	w.each(w.Start, "h2", "h3")
+	w.opens("home")
+	w.Run(resumption)
+	w.become(0, "pending", passed...)
+}
