@@ -9,7 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 )
 
-func TestALetterThatWasUnderWayAtAFloodGivesWayToALaterOneAndNeverComesAfterIt(t *testing.T) {
+func TestALetterThatWasUnderWayAtAFloodGivesWayOnlyOnceCancelledAndNeverComesLater(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := halfOpenTowns(t, seed)
 		w.become(resumption, "delivered", w.write(0, "m1")...)
@@ -28,7 +28,11 @@ func TestALetterThatWasUnderWayAtAFloodGivesWayToALaterOneAndNeverComesAfterIt(t
 			t.Errorf("%+v", held)
 		}
 
-		w.become(resumption, "delivered", w.write(0, "m3")...)
+		later := w.write(0, "m3")
+		w.Run(time.Minute)
+		w.become(0, "pending", underWay[0], later[0])
+		w.cancels(underWay[0])
+		w.become(resumption, "delivered", later...)
 		w.become(0, "unknown", underWay...)
 		w.Start("c3")
 		w.opens("clinic")
