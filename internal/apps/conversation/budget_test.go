@@ -143,6 +143,29 @@ func TestALongHistoryIsImportedAndCopiedInFewBatches(t *testing.T) {
 	}
 }
 
+func TestAnImportedHistoryMayCountAsMoreThanAPageCanHave(t *testing.T) {
+	w := newTown(t, sim.Options{}, clinic)
+	var taken Allowance
+	var count uint64
+	for taken.Bytes <= maxHistory {
+		w.must(func(b *Book, now time.Duration, done func(error)) {
+			i, _ := w.shelf.Import(now, w.tray)
+			count++
+			takes, err := i.Line(now, Turn{Place: count}, client.Entry{Kind: client.EntryReceived, ID: fmt.Sprint(count), With: "farm", Body: make([]byte, 60_000)}, nil)
+			taken.Bytes += takes.Bytes
+			done(err)
+		})
+	}
+	w.must(func(_ *Book, now time.Duration, done func(error)) {
+		i, _ := w.shelf.Import(now, w.tray)
+		done(i.Finish(now, Settings{Allowance: taken}))
+	})
+	w.wait(time.Second)
+	if b := w.shelf.books[w.tray]; b.gap || len(b.lines) != int(count) {
+		t.Errorf("%d of %d lines are left", len(b.lines), count)
+	}
+}
+
 func TestTheLinesFollowTheMemory(t *testing.T) {
 	w := newTown(t, sim.Options{Memory: 1 << 20}, clinic)
 	w.importLines(5000, client.EntryReceived)

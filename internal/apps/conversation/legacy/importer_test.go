@@ -443,6 +443,16 @@ func TestAFullDiskKeepsTheFileUntilThereIsRoom(t *testing.T) {
 	w.shows("old new*")
 }
 
+func TestAnOldFileBringsBackNothingThatAnEarlierReleaseErased(t *testing.T) {
+	w := newTown(t)
+	lines, mine := w.get("erased", "kept"), sent("mine", 1)
+	w.noteErasure(nameHash("clinic"), lines[0])
+	w.noteErasure(everyone, mine)
+	w.write(0, linesFile, encode(lines[0], lines[1], mine, shown(lines[0]), shown(lines[1]), w.copied()))
+	check(t, w.boot())
+	w.shows("kept")
+}
+
 func TestAnImportThatWasCutOffDropsNothing(t *testing.T) {
 	const count = 2000 // more than that memory allows
 	w := newTownWith(t, 1<<20)
