@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -49,4 +50,38 @@ func TestAMessageThatWasReadStaysThoughItsSenderAbandonsIt(t *testing.T) {
 	w.Start("shop")
 	w.until("the node to be whole", func() bool { return w.boot.Status().Mail.CaughtUp })
 	w.shows("opened old new*")
+}
+
+func TestAHalfOpenNodeErasesNoWaitingMessageThatItLacks(t *testing.T) {
+	for name, erase := range map[string]func(b *Book, now time.Duration, seen string, done func(error)){
+		"erasing what was read": (*Book).EraseRead,
+		"removing its conversation": func(b *Book, now time.Duration, seen string, done func(error)) {
+			b.Remove(now, "nobody", seen, func(_ int, err error) { done(err) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, sim.Options{Check: true}, clinic, farm)
+			w.must(func(b *Book, now time.Duration, done func(error)) {
+				b.Say(now, Draft{Offer: mail.Offer{To: "nobody", Body: []byte("waits"), IdempotencyKey: "k"}}, func(_ mail.Accepted, err error) { done(err) })
+			})
+			w.until("the copies", w.covered)
+			w.Kill(farm)
+			w.restart(w.Wipe)
+			w.get("new")
+			seen := w.read("").Cursor
+			w.must(func(b *Book, now time.Duration, done func(error)) {
+				erase(b, now, seen, func(err error) {
+					if done(nil); !errors.Is(err, mail.ErrCatchingUp) {
+						t.Errorf("it got %v", err)
+					}
+				})
+			})
+			w.Start(farm)
+			w.until("the node to be whole", func() bool { return w.boot.Status().Mail.CaughtUp })
+			w.wait(time.Second)
+			if first := w.read("").Entries[0]; string(first.Body) != "waits" {
+				t.Errorf("the page begins with %+v", first)
+			}
+		})
+	}
 }
