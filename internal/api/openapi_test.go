@@ -131,6 +131,7 @@ var (
 		"alertTable":         append([]error{mail.ErrNoSuchAlert}, ofMail...),
 		"addPerson":          append([]error{mail.ErrNotAdded, mail.ErrDiskFull}, ofMail...),
 		"removePerson":       append([]error{mail.ErrNoSuchPerson, mail.ErrDiskFull}, ofMail...),
+		"renewPerson":        append([]error{mail.ErrDiskFull}, ofMail...),
 		"cancelAlert":        append([]error{mail.ErrNoSuchAlert, mail.ErrDiskFull, mail.ErrInDoubt}, ofMail...),
 		"say":                append([]error{conversation.ErrNotKept, mail.ErrInDoubt}, ofAnOffer...),
 		"conversations":      ofMail,
@@ -237,6 +238,7 @@ func TestOpenAPIHasEveryAnswer(t *testing.T) {
 			try := func(change func(f *fake, r *http.Request)) int {
 				f, w, request := newFake(), httptest.NewRecorder(), example(t, method, path, operation, card)
 				fill(reflect.ValueOf(&f.status).Elem())
+				f.status.Node.Mail.HeldUp[0].Cause = mail.MayBeUnread
 				change(f, request)
 				NewServer(t.Context(), failing{f}, token, nil).Handler.ServeHTTP(w, request)
 				response := w.Result()
