@@ -9,7 +9,7 @@ import (
 )
 
 // Whatever their sizes and addresses, packets that waited for Flush arrive whole, apart and in order.
-func TestTrainsArriveAsTheirPackets(t *testing.T) {
+func TestConvoysArriveAsTheirPackets(t *testing.T) {
 	for _, c := range []struct{ listen, reach string }{{"127.0.0.1:0", "127.0.0.1"}, {"0.0.0.0:0", "127.0.0.1"}, {"[::]:0", "127.0.0.1"}, {"[::]:0", "::1"}} {
 		t.Run(c.listen+" to "+c.reach, func(t *testing.T) {
 			s, port := open(t, c.listen)
@@ -28,8 +28,8 @@ func TestTrainsArriveAsTheirPackets(t *testing.T) {
 
 			for range 50 {
 				var sent [2][][]byte
-				b.train.open = true
-				for to, size, n := 0, 1200, dice.IntN(2*longestTrain); n > 0; n-- {
+				b.convoy.open = true
+				for to, size, n := 0, 1200, dice.IntN(2*longestConvoy); n > 0; n-- {
 					switch dice.IntN(30) {
 					case 0:
 						to = 1 - to

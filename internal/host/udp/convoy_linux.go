@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sendTrain uses UDP_SEGMENT of udp(7). It reports whether all was sent, or else nothing.
-func (s *Socket) sendTrain(to netip.AddrPort, packets []byte, size int) bool {
-	if !s.takesTrains || !s.Reaches(to.Addr()) {
+// sendConvoy uses UDP_SEGMENT of udp(7). It reports whether all was sent, or else nothing.
+func (s *Socket) sendConvoy(to netip.AddrPort, packets []byte, size int) bool {
+	if !s.takesConvoys || !s.Reaches(to.Addr()) {
 		return false
 	}
 	var control struct {
@@ -22,12 +22,12 @@ func (s *Socket) sendTrain(to netip.AddrPort, packets []byte, size int) bool {
 	control.header.SetLen(unix.CmsgLen(2))
 	control.source = s.sourceFor(to)
 	errno := s.sendMessage(to, packets, unsafe.Pointer(&control), unix.CmsgSpace(2)+int(control.source.header.Len))
-	s.takesTrains = errno != unix.EIO // some kernels need an interface that does checksums
+	s.takesConvoys = errno != unix.EIO // some kernels need an interface that does checksums
 	return errno == 0
 }
 
-// askForTrains finds out whether the kernel knows the option. One that does not would send a single long datagram.
-func (s *Socket) askForTrains() {
+// askForConvoys finds out whether the kernel knows the option. One that does not would send a single long datagram.
+func (s *Socket) askForConvoys() {
 	_, err := unix.GetsockoptInt(int(s.fd), unix.SOL_UDP, unix.UDP_SEGMENT)
-	s.takesTrains = err == nil
+	s.takesConvoys = err == nil
 }
