@@ -77,10 +77,29 @@ A body of 64 kB was accepted just as its sender's only link failed. Its batch we
 Such a batch now stays out of the stream while the link is down, so it can be postponed. That took the late dice from 11 of 60 to 6. The rest were not traced.
 The first version of that rule also held the batch back from a friend that only the mesh reaches, for good. A seed of the search found that, and a test now covers it.
 
+## A crowd on a thin way
+
+Survey seed 791044 has 221 senders who begin to write 800 bytes to one name, during a blackout. Its test allows 12 letters that are late or refused, and the changes above broke it.
+Along the commits it had 2, then 5 with the shorter wait at a dead link, and 25 with the overlap on slow radios, the early repeats and the brief bundles. So each part of the overlap was turned off by itself on links of 64 to 240 kbit/s.
+
+| On such a way | Late or refused, with each of some dice | Refusals by a path's rate or share, until 61 s or the end | squall's p99, 400 nodes, two seeds |
+|---|---|---|---|
+| All the overlap | 18 | 404, 468 | 470, 526 |
+| None of it | 1, 1, 6, 7 | 108 to 174 | 631, 672 |
+| No drafts | 4, 24, 8 | 107 to 128 | |
+| Drafts only of a lone letter | 45, 20, 60 | 369 to 489 | |
+| Drafts only up to 400 bytes | 1, 17, 14 | 104 to 118 | 488, 568 |
+| That, and no aims or hedged look-ups | 6, 16 | 156, 164 | |
+| That, and no early repeats | 1, 7 | 84, 146 | |
+| **That, and questions queue with the bodies** | 1, 3, 4 | 122 to 230 | 508, 564 |
+
+Drafts made the refusals. Some dozens of them cross a thin way in the crowd's first second, before any queue shows. Some 20 s later, senders with about ten letters waiting and a small share were still refused. The steps between those two were not traced.
+Without long drafts, two of three dice still had 14 or more late letters, mostly light mail between towns. Those went once questions on a thin way queued with the bodies again, and so told relays what is coming. Three dice are thin evidence for that half, and having no early repeats did about as well.
+**The price** is 7% to 8% of squall's p99, where having no overlap costs 28% to 34%. A crowd of shorter letters still sends its drafts, and was not measured.
+
 ## What is left
 
 - **A start's guard.** A node with a silent friend waits 2 s before it opens, in case that friend shows its disk to be old. In the traces of grid and of slow's worst seed, that was most of the slowest letters, and it puts the worst 10 s just over 2 s. It guards against wrong answers, so it stays.
 - **Airtime.** On slow radios a packet's headers take as long as its text. That is over a third of squall's and thin's p99.
 - **Longer paths.** Among far friends a path by a landmark's field is half as long again as the shortest.
 - **Floods of mail.** `survey --nodes 60 --from 6770001 --seeds 240` fails 10 seeds, all with a flood and all only late or refused. Eight of them failed before these changes too. The other two are 6770074 and 6770115. None was traced.
-- **A crowd in a large town got worse.** Survey seed 791044 had 4 late letters before these changes, and 19, 49 and 19 late or refused in three builds with them. Its test allows 12. That began with the first five changes in the table, and was not traced.
