@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 func TestAHalfOpenNodeTakesAKnownKeyOnlyWhileItsFirstTryIsPending(t *testing.T) {
@@ -77,6 +78,14 @@ func TestNewMailWaitsBehindAnOldLetterThatIsInHand(t *testing.T) {
 		s := held(t)
 		s.becomeWhole()
 		s.sent("1.0 after 0, 2.0 after 1")
+	})
+	t.Run("unless that has arrived", func(t *testing.T) {
+		s := newScript(t)
+		s.offerKeyed("a", 10*time.Minute)
+		s.drown()
+		s.head.Last = mark.Ticket{Mark: s.numbers[1]}
+		s.offer(1, 1, time.Hour)
+		s.sent("2.0 after 1")
 	})
 	t.Run("or that has run out", func(t *testing.T) {
 		s := held(t)
