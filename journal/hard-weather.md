@@ -90,12 +90,13 @@ Along the commits it had 2, then 5 with the shorter wait at a dead link, and 25 
 | Drafts only of a lone letter | 45, 20, 60 | 369 to 489 | |
 | Drafts only up to 400 bytes | 1, 17, 14 | 104 to 118 | 488, 568 |
 | That, and no aims or hedged look-ups | 6, 16 | 156, 164 | |
-| That, and no early repeats | 1, 7 | 84, 146 | |
-| **That, and questions queue with the bodies** | 1, 3, 4 | 122 to 230 | 508, 564 |
+| **That, and no early repeats** | 0, 1, 7 | 84, 146 | 493, 597 |
+| Short drafts, and questions queue with the bodies | 1, 3, 4 | 122 to 230 | 508, 564 |
 
 Drafts made the refusals. Some dozens of them cross a thin way in the crowd's first second, before any queue shows. Some 20 s later, senders with about ten letters waiting and a small share were still refused. The steps between those two were not traced.
-Without long drafts, two of three dice still had 14 or more late letters, mostly light mail between towns. Those went once questions on a thin way queued with the bodies again, and so told relays what is coming. Three dice are thin evidence for that half, and having no early repeats did about as well.
-**The price** is 7% to 8% of squall's p99, where having no overlap costs 28% to 34%. A crowd of shorter letters still sends its drafts, and was not measured.
+Without long drafts, two of three dice still had 14 or more late letters, mostly light mail between towns. Either of the last two rows ended that, though three dice are thin evidence. The last row came first, in ee1cb28c, and was taken back because it turned two pinned seeds of the search.
+Both fail with other dice anyway. Before any of this, 221555 was late with 5 of 32. Seed 1280200394 gave a false `unknown` with 4 of 40, which is a bug that is still open.
+**The price** is 5% to 14% of squall's p99, where having no overlap costs 28% to 34%. A crowd of shorter letters still sends its drafts, and was not measured.
 
 ## What is left
 
