@@ -300,3 +300,16 @@ func TestDeliveredAfterUnconfirmedOutlastsALostDiskBehindAFriendWithRoomOnlyForM
 	w.lose("home", w.Wipe)
 	w.become(0, "delivered", id)
 }
+
+func TestATrimCarriesAnOutcomeOfOwnMailThatARestartListedOutOfTurn(t *testing.T) {
+	t.Parallel()
+	w, waiting, mend := withheld(t, "fails", time.Hour)
+	own := w.accept(labelled("home", "to itself", 0)).ID
+	w.become(resumption, "delivered", own)
+	w.lose("home")
+	for range 15_000 { // so many batches are trimmed even with no friend's copy
+		w.accept(labelled("home", "filler", 0))
+	}
+	mend()
+	w.become(resumption, "delivered", waiting, own)
+}
