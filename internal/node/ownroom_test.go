@@ -19,7 +19,12 @@ func (w *towns) fillOutbox(deadline time.Duration) (accepted int) {
 	for ; ; accepted++ {
 		offer := labelled(nth(accepted), "filler", mail.MaxBody)
 		offer.Deadline = deadline
-		if err := w.try("home", offer).Err; errors.Is(err, mail.ErrDiskFull) {
+		err := w.try("home", offer).Err
+		if busy, ok := errors.AsType[*mail.Busy](err); ok { // it is freeing room, and must be done when it says
+			w.Run(busy.RetryAfter)
+			err = w.try("home", offer).Err
+		}
+		if errors.Is(err, mail.ErrDiskFull) {
 			return accepted
 		} else if err != nil {
 			w.t.Fatal(err)
