@@ -4,7 +4,7 @@
 
 ## How much mail flows
 
-    go test ./internal/node -run '^$' -bench ShareThatFlows -benchtime 1x -timeout 3h
+    go test ./internal/node -run '^$' -bench ShareThatFlows -benchtime 1x -timeout 3h -flood.seeds 3
 
 A coast of 300 nodes writes to its clinics and shelters for an hour. Then those drown, with the lowest seventh of each town, and are replaced. The homes stay dead.
 The table has the share of the next 15 minutes' letters to half-open nodes that were delivered within 30 s. Seeds 1 to 3 have 4,059, 2,072 and 2,666 such letters.

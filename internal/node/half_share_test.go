@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	afterFlood  = 15 * time.Minute
 )
 
+var floodSeeds = flag.Uint64("flood.seeds", 0, "play each habit of the flood's benchmark with so many seeds, at two minutes each; without it, only the first habit, once")
+
 // A habit is how a clinic's mail is read.
 type habit struct {
 	name   string
@@ -43,12 +46,15 @@ func BenchmarkShareThatFlowsAfterAFlood(b *testing.B) {
 		{"cursor-10m", 10 * time.Minute, program(true)}, {"no-cursor-10m", 10 * time.Minute, program(false)},
 		{"page-1m", time.Minute, pageAlone}, {"page-10m", 10 * time.Minute, pageAlone},
 	} {
-		for seed := range uint64(3) {
+		for seed := range max(1, *floodSeeds) {
 			b.Run(fmt.Sprint(h.name, "/seed-", seed+1), func(b *testing.B) {
 				for b.Loop() {
 					measureFlood(b, seed+1, h)
 				}
 			})
+		}
+		if *floodSeeds == 0 {
+			return
 		}
 	}
 }
