@@ -109,9 +109,10 @@ type Warning struct {
 
 // StoreStatus describes the node's disk.
 type StoreStatus struct {
-	Commits       uint64 `json:"commits"`
-	FailedCommits uint64 `json:"failed_commits"`
-	Error         string `json:"error"`     // why the latest commit failed, or empty if it did not
-	Damage        string `json:"damage"`    // what was found damaged at this start, or empty
-	InMemory      bool   `json:"in_memory"` // a power cut erases it
+	Commits       uint64  `json:"commits"`
+	FailedCommits uint64  `json:"failed_commits"`
+	CommitsS      float64 `json:"commits_s"` // the time that they all took
+	Error         string  `json:"error"`     // why the latest commit failed, or empty if it did not
+	Damage        string  `json:"damage"`    // what was found damaged at this start, or empty
+	InMemory      bool    `json:"in_memory"` // a power cut erases it
 }

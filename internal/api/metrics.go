@@ -66,6 +66,7 @@ func (e *exposition) node(status Status) {
 	}
 	e.put("store_commits_total", status.Store.Commits, "Commits to the disk.")
 	e.put("store_failed_commits_total", status.Store.FailedCommits, "Commits that failed.")
+	e.put("store_commit_seconds_total", status.Store.CommitsS, "Time that commits took.")
 	e.put("store_failing", status.Store.Error != "", "1 if the latest commit failed.")
 	e.put("store_damaged", status.Store.Damage != "", "1 if damage was found at this start.")
 }

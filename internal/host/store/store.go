@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 )
@@ -32,7 +33,8 @@ type Events struct {
 // Stats count the writes since the store was opened.
 type Stats struct {
 	Commits, Failures uint64
-	Err               error // why the latest write failed, or nil if it did not
+	Took              time.Duration // by them all, added up
+	Err               error         // why the latest write failed, or nil if it did not
 }
 
 // A Store's methods are for one goroutine at a time. Only writes run beside them.
@@ -81,6 +83,7 @@ type result struct {
 	added [][]byte
 	dead  []segment
 	grown int64
+	took  time.Duration
 	err   error
 }
 
@@ -159,7 +162,9 @@ func (s *Store) Commit(name string, w disk.Write) {
 	}
 	s.writing.Add(1)
 	s.writer.start(func() {
+		began := time.Now()
 		r.log, r.dead, r.err = s.write(before, w)
+		r.took = time.Since(began)
 		r.grown = r.log.blocks(s.space.block) - before.blocks(s.space.block)
 		s.writing.Done()
 		if name == disk.Own {
@@ -173,7 +178,7 @@ func (s *Store) Commit(name string, w disk.Write) {
 func (s *Store) Settle(name string) error {
 	r := s.inFlight[name]
 	delete(s.inFlight, name)
-	s.stats.Err = explain(r.err)
+	s.stats.Err, s.stats.Took = explain(r.err), s.stats.Took+r.took
 	if r.err == nil {
 		s.stats.Commits++
 		s.cursor.close()

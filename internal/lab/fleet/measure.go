@@ -29,6 +29,9 @@ const (
 func (r *run) measure(ctx context.Context) history.Measures {
 	measures := history.Measures{Settle: r.settled, FalseLinkDeaths: new(int), Channels: r.meters.Periods()}
 	measures.Memory, measures.Load = r.samplesSoFar()
+	if r.settled != nil {
+		measures.Machines = []history.Machine{{Index: r.machine(), Settle: *r.settled}}
+	}
 	r.counts["lab_cpu_s"] = (labCPU() - r.labCPUAt0).Seconds()
 	for i, flow := range r.flows() {
 		flow.Control -= r.flowsAt0[i].Control
@@ -43,10 +46,12 @@ func (r *run) measure(ctx context.Context) history.Measures {
 		m.noticeCrash()
 		process := m.process()
 		node, deaths := m.account(ctx)
+		process.Machine = r.machine()
+		process.Commits, process.Committing = m.commits()
 		mu.Lock()
 		defer mu.Unlock()
 		measures.Processes = append(measures.Processes, process)
-		commits += m.commits()
+		commits += process.Commits
 		measures.Nodes = append(measures.Nodes, node)
 		*measures.FalseLinkDeaths += r.falseDeaths(m.node, deaths)
 		return nil

@@ -37,6 +37,14 @@ func (p *Spread) trunk(s *scenario.Scenario, seed uint64) (*udprelay.TrunkConfig
 	return &udprelay.TrunkConfig{Machines: p.Machines, Index: p.Index, MachineOf: shares(s, len(p.Machines)), Run: run.Sum64()}, nil
 }
 
+// machine is this machine's index.
+func (r *run) machine() int {
+	if r.spread == nil {
+		return 0
+	}
+	return r.spread.Index
+}
+
 func checkIndex(index, machines int) error {
 	if index < 0 || index >= machines {
 		return fmt.Errorf("the index is %d, but the hosts file lists machines 0 to %d", index, machines-1)

@@ -70,14 +70,15 @@ func (m *member) process() history.Process {
 	return p
 }
 
-// commits counts the node's writes since time 0, as far as account has heard of them.
-func (m *member) commits() (count uint64) {
+// commits counts the node's writes since time 0 and their time, as far as account has heard of them.
+func (m *member) commits() (count uint64, took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, b := range m.boots {
 		count += b.tally.last.Store.Commits - b.tally.first.Store.Commits
+		took += time.Duration((b.tally.last.Store.CommitsS - b.tally.first.Store.CommitsS) * float64(time.Second))
 	}
-	return count
+	return count, took
 }
 
 // account is what the node has said of itself since time 0, and how often it gave up the link to each friend.

@@ -14,6 +14,7 @@ type Measures struct {
 	Flows           []Flow          `json:"flows,omitempty"`
 	Channels        [][3]report.Air `json:"channels,omitempty"` // the periods of each of the scenario's Channels
 	Nodes           []Node          `json:"nodes,omitempty"`
+	Machines        []Machine       `json:"machines,omitempty"`
 	Processes       []Process       `json:"processes,omitempty"`
 	Memory          []Memory        `json:"memory,omitempty"`
 	Load            []CoreTime      `json:"load,omitempty"`
@@ -123,12 +124,21 @@ type Node struct {
 	DirectoryBytes int  `json:"directory_bytes,omitempty"`
 }
 
-// A Process is what the kernel counted for one node's process.
+// A Machine is one of the computers of a real run.
+type Machine struct {
+	Index  int           `json:"index"`
+	Settle time.Duration `json:"settle_ns"` // from its launch until its nodes had settled
+}
+
+// A Process is what the kernel counted for one node's process, and what its store did.
 type Process struct {
 	Node         int           `json:"node"`
+	Machine      int           `json:"machine,omitempty"`
 	PrivateBytes uint64        `json:"private_bytes,omitempty"` // zero if it was not read
 	CPU          time.Duration `json:"cpu_ns"`                  // user and system
 	Lived        time.Duration `json:"lived_ns"`                // the time in which CPU was counted
+	Commits      uint64        `json:"commits,omitempty"`
+	Committing   time.Duration `json:"committing_ns,omitempty"` // what they took
 }
 
 // A Memory is one reading of the private memory of each of a machine's processes. Those with the same At add up.
@@ -163,6 +173,15 @@ type CoreTime struct {
 	At   time.Duration `json:"at_ns"` // when the step began
 	Busy time.Duration `json:"busy_ns"`
 	Idle time.Duration `json:"idle_ns"`
+
+	// Only a real machine has the rest.
+	Machine int           `json:"machine,omitempty"`
+	Nodes   time.Duration `json:"nodes_ns,omitempty"`   // the part of Busy that its nodes took
+	Lab     time.Duration `json:"lab_ns,omitempty"`     // that the lab's links and clients took
+	Stolen  time.Duration `json:"stolen_ns,omitempty"`  // that a hypervisor took
+	Kernel  time.Duration `json:"kernel_ns,omitempty"`  // that was spent in the kernel, for anyone
+	OnDisk  time.Duration `json:"on_disk_ns,omitempty"` // the part of Idle in which a thread waited for the disk
+	Queued  time.Duration `json:"queued_ns,omitempty"`  // the waits of its nodes' threads for a core, added up
 }
 
 // A Stretch compares the link delay of the path that a message took with the least possible.
@@ -182,6 +201,7 @@ func (m *Measures) merge(other Measures) {
 		}
 	}
 	m.Nodes = append(m.Nodes, other.Nodes...)
+	m.Machines = append(m.Machines, other.Machines...)
 	m.Processes = append(m.Processes, other.Processes...)
 	m.Memory = append(m.Memory, other.Memory...)
 	m.Load = append(m.Load, other.Load...)
