@@ -93,6 +93,8 @@ func listFriends(_ *cobra.Command, dir string, _ []string) error {
 	for _, f := range n.Friends {
 		if name := f.Certificate.Name; notices.Revoked(name) {
 			note("%s is revoked, and has no link until the authority gives that name to new keys.", name)
+		} else if notices.ShutsOut(f.Certificate) {
+			note("%s has no link: the volunteer who enrolled it has been withdrawn, and had not listed it.", name)
 		}
 	}
 	return sayTable(rows)

@@ -63,6 +63,9 @@ func announceCommand() *cobra.Command {
 		for _, notice := range latest.All() {
 			err = errors.Join(err, announceNotice(n, dir, notice))
 		}
+		if len(all.Decrees) > 0 {
+			err = errors.Join(err, announceDecrees(n, dir, all.Decrees))
+		}
 		slices.SortFunc(all.Permits, func(a, b identity.Permit) int { return cmp.Compare(a.Serial, b.Serial) })
 		for _, permit := range all.Permits {
 			err = errors.Join(err, announcePermit(dir, permit))
@@ -101,6 +104,11 @@ func checkSigned(all identity.Announcement, network identity.Network) error {
 			return fmt.Errorf("the notice about %s was not signed by this node's network, %s", notice.Name, network)
 		}
 	}
+	for _, decree := range all.Decrees {
+		if !decree.IssuedBy(network.Authority) {
+			return fmt.Errorf("a notice was not signed by this node's network, %s", network)
+		}
+	}
 	for _, permit := range all.Permits {
 		if !permit.IssuedBy(network.Authority) {
 			return bulletin.ErrForgedPermit
@@ -130,6 +138,35 @@ func announceNotice(n folder.Node, dir string, notice identity.Notice) error {
 		note("%s %s. %s", notice.Name, either(notice.Revokes(), "is revoked", "has new keys"), spreading(dir))
 	}
 	return nil
+}
+
+func announceDecrees(n folder.Node, dir string, decrees []identity.Decree) error {
+	set, err := n.Proclaim(dir, decrees)
+	if err != nil {
+		return err
+	}
+	last := ""
+	for _, d := range decrees {
+		if held := set.Decree(d.Kind, d.Subject); held.Body != d.Body {
+			err = errors.Join(err, fmt.Errorf("this node has a later notice, which stands: %s. If the one that you gave is new, check the authority's clock, and issue it again", meaningOf(held, set)))
+		} else if meaning := meaningOf(d, set); meaning != last { // a withdrawal has many parts
+			last = meaning
+			note("%s. %s", meaning, spreading(dir))
+		}
+	}
+	return err
+}
+
+func meaningOf(d identity.Decree, set *identity.Notices) string {
+	for _, delegation := range set.Delegations() {
+		if its, _ := d.Delegation(); its != delegation && !d.Withdraws(delegation) {
+			continue
+		} else if set.Withdrawn(delegation) {
+			return fmt.Sprintf("The volunteer %s is withdrawn, and only the homes that she has listed stay", delegation.Volunteer)
+		}
+		return fmt.Sprintf("The volunteer %s may enroll the names %s", delegation.Volunteer, delegation.Names)
+	}
+	return "The notice is in force"
 }
 
 func announcePermit(dir string, permit identity.Permit) error {

@@ -23,16 +23,7 @@ func networkCommands() *cobra.Command {
 		}
 		return err
 	})
-	list := leaf("list", "Print the names that are given and not revoked, one a line", 0, 0, func(_ *cobra.Command, dir string, _ []string) error {
-		names, err := folder.Roster(dir)
-		for _, name := range names {
-			if err := say("%s", name); err != nil {
-				return err
-			}
-		}
-		return err
-	})
-	return group("network", "Act as a network's authority", create, enrollCommand(), revokeCommand(), allowCommand(), list)
+	return group("network", "Act as a network's authority", create, enrollCommand(), revokeCommand(), allowCommand(), delegateCommand(), undelegateCommand(), rosterCommand())
 }
 
 // askForFriends has a running node write its friends back into settings that have been made anew.

@@ -26,6 +26,9 @@ func (n *notices) add(read *identity.Notices) {
 	for _, notice := range read.All() {
 		n.set.Add(notice)
 	}
+	for _, decree := range read.Decrees() {
+		n.set.AddDecree(decree)
+	}
 	n.nudge()
 }
 
@@ -41,6 +44,15 @@ func (d *daemon) noticesForCore() []identity.Notice {
 func (d *daemon) announce(now time.Duration, set *identity.Notices) {
 	for _, notice := range set.All() {
 		d.core.Announce(now, notice)
+	}
+	for _, decree := range slices.Backward(set.Decrees()) { // a withdrawal before its delegation
+		d.core.Proclaim(now, decree)
+	}
+}
+
+func (h host) Decreed(decree identity.Decree) {
+	if news, _ := h.d.notices.set.AddDecree(decree); news {
+		h.d.notices.nudge()
 	}
 }
 
@@ -62,11 +74,11 @@ func (h host) Noticed(notice identity.Notice) {
 	d.notices.nudge()
 }
 
-func (d *daemon) saveNotices(all []identity.Notice) error {
-	if len(all) == 0 {
+func (d *daemon) saveNotices(all []identity.Notice, decrees []identity.Decree) error {
+	if len(all)+len(decrees) == 0 {
 		return nil
 	}
-	inFolder, inData := d.settings.KeepNotices(d.options.Dir, all)
+	inFolder, inData := d.settings.KeepNotices(d.options.Dir, all, decrees...)
 	if inData == nil {
 		d.unsound.set("saving the notices", nil)
 	} else {
@@ -79,8 +91,9 @@ func (d *daemon) keepNotices(ctx context.Context) {
 	folder.ReserveForNotices(d.options.Dir)
 	d.keepSaved(ctx, "notices", d.notices.unsaved, func() error {
 		var all []identity.Notice
-		d.locked(func() { all = d.notices.set.All() })
-		return d.saveNotices(all)
+		var decrees []identity.Decree
+		d.locked(func() { all, decrees = d.notices.set.All(), slices.Clone(d.notices.set.Decrees()) })
+		return d.saveNotices(all, decrees)
 	})
 }
 

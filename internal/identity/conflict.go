@@ -43,8 +43,11 @@ func (s *Notices) AddConflict(c Conflict) (news bool, err error) {
 	if _, known := s.Conflict(name.ID()); known || s == nil || s.Of(name) != nil || len(s.conflicts.open) >= MaxNoticed {
 		return false, nil
 	}
-	if !c[0].IssuedBy(s.authority) || !c[1].IssuedBy(s.authority) {
+	if !s.signed(s.authority, c[0]) || !s.signed(s.authority, c[1]) {
 		return false, ErrNoConflict
+	}
+	if s.ShutsOut(c[0]) || s.ShutsOut(c[1]) {
+		return false, nil
 	}
 	if s.conflicts.open == nil {
 		s.conflicts.open = map[wire.ID]Conflict{}

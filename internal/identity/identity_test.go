@@ -10,7 +10,7 @@ import (
 
 func member(authority byte, name Name) (Keys, Membership) {
 	signer, keys := NewKeys(Seed{authority}), NewKeys(Seed{authority}.Derive(string(name)))
-	return keys, Membership{Network{"harborline", signer.Public().Verify}, Issue(signer, name, keys.Public()), Notice{}}
+	return keys, Membership{Network{"harborline", signer.Public().Verify}, Issue(signer, name, keys.Public()), Notice{}, Decree{}}
 }
 
 func wantError(t *testing.T, err error, words string) {
@@ -109,14 +109,14 @@ func TestErrorsNameTheCause(t *testing.T) {
 	_, friend := member(1, "b")
 	_, stranger := member(2, "b")
 	line := Card{Membership: m}.String()
-	forged := Membership{m.Network, stranger.Certificate, Notice{}}
+	forged := Membership{m.Network, stranger.Certificate, Notice{}, Decree{}}
 	for text, words := range map[string]string{
 		"hello":                            "no card found",
 		m.String():                         `this is a certificate, not a card: it is meant for "voltmesh join"`,
 		NewRequest("a", keys).String():     "this is a request",
 		line[:100]:                         "damaged or cut short",
 		line + "\n" + line:                 "holds 2 cards",
-		strings.Replace(line, "1", "2", 1): "of version 2",
+		strings.Replace(line, "1", "3", 1): "of version 3",
 		Card{Membership: forged}.String():  "not signed by the network",
 		strings.Repeat(" ", MaxText+1):     "longer than",
 	} {

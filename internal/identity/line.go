@@ -19,7 +19,10 @@ import (
 const MaxText = 64 << 10
 
 const (
-	lineVersion  = '1'
+	lineVersion = '1'
+	// decreeVersion is that of a line with a decree in it. 0c78beb7 then says that the line is of a later version, and not that it is damaged.
+	decreeVersion = '2'
+
 	lineAlphabet = "abcdefghijklmnopqrstuvwxyz234567"
 )
 
@@ -58,16 +61,27 @@ func (k kind) checksum(payload []byte) uint32 {
 	return crc32.ChecksumIEEE(append([]byte(k), payload...))
 }
 
-func (k kind) format(payload []byte) string {
+func (k kind) format(payload []byte) string { return k.formatAs(lineVersion, payload) }
+
+func (k kind) formatAs(version byte, payload []byte) string {
 	b := binary.BigEndian.AppendUint32(wire.AppendBytes(nil, payload), k.checksum(payload))
 	for len(b)%5 != 0 { // whole groups of base 32, so that what follows the line cannot change its last bits
 		b = append(b, 0)
 	}
-	return fmt.Sprintf("voltmesh-%s-v%c-%s", k, lineVersion, lineEncoding.EncodeToString(b))
+	return fmt.Sprintf("voltmesh-%s-v%c-%s", k, version, lineEncoding.EncodeToString(b))
 }
 
 // parse finds the one line of this kind in text, and has read decode all of its payload.
 func (k kind) parse(text string, read func(*wire.Reader)) error {
+	return k.parseAny(text, func(version byte, r *wire.Reader) {
+		if read(r); version != lineVersion {
+			r.Fail()
+		}
+	})
+}
+
+// parseAny is like parse, for a line that may have a decree.
+func (k kind) parseAny(text string, read func(version byte, r *wire.Reader)) error {
 	if len(text) > MaxText {
 		return fmt.Errorf("the text is longer than %d bytes, so it is not a %s", MaxText, k)
 	}
@@ -83,8 +97,8 @@ func (k kind) parse(text string, read func(*wire.Reader)) error {
 		return fmt.Errorf("no %s found: a %[1]s begins with \"voltmesh-%[1]s-v%c-\"", k, lineVersion)
 	case len(found) > 1:
 		return fmt.Errorf("the text holds %d %ss: give one at a time", len(found), k)
-	case found[0][0] != lineVersion:
-		return fmt.Errorf("the %s is of version %c, and this program reads version %c", k, found[0][0], lineVersion)
+	case found[0][0] != lineVersion && (found[0][0] != decreeVersion || k == requestKind || k == permitKind):
+		return fmt.Errorf("the %s is of version %c, which this program does not read: upgrade it", k, found[0][0])
 	}
 	digits := found[0][1:]
 	digits = digits[:len(digits)-len(strings.TrimLeft(digits, lineAlphabet))]
@@ -93,7 +107,7 @@ func (k kind) parse(text string, read func(*wire.Reader)) error {
 	payload := frame.Bytes(len(framed))
 	if err == nil && frame.Uint32() == k.checksum(payload) && frame.Err() == nil {
 		r := wire.NewReader(payload)
-		if read(r); r.Close() == nil {
+		if read(found[0][0], r); r.Close() == nil {
 			return nil
 		}
 	}

@@ -73,6 +73,7 @@ func ParseMembershipOf(request Request, text string) (Membership, error) {
 type Announcement struct {
 	Notices []Notice // also those of certificates that replace others
 	Permits []Permit
+	Decrees []Decree
 	Remains []int // the lines that look like a part of one more
 }
 
@@ -82,6 +83,8 @@ func ParseAnnouncement(text string) (a Announcement, _ error) {
 	for _, found := range ParseAll(text, func(line string) (fmt.Stringer, error) {
 		if strings.HasPrefix(line, permitKind.marker()) {
 			return ParsePermit(line)
+		} else if strings.HasPrefix(line, noticeKind.marker()+string(decreeVersion)) {
+			return ParseDecree(line)
 		} else if strings.HasPrefix(line, noticeKind.marker()) {
 			return ParseNotice(line)
 		} else if m, err := ParseMembership(line); strings.HasPrefix(line, certificateKind.marker()) && (err != nil || m.Notice != Notice{}) {
@@ -97,13 +100,15 @@ func ParseAnnouncement(text string) (a Announcement, _ error) {
 		switch value := found.Value.(type) {
 		case Permit:
 			a.Permits = append(a.Permits, value)
+		case Decree:
+			a.Decrees = append(a.Decrees, value)
 		case Notice:
 			a.Notices = append(a.Notices, value)
 		case Membership:
 			a.Notices = append(a.Notices, value.Notice)
 		}
 	}
-	if len(a.Notices)+len(a.Permits) == 0 {
+	if len(a.Notices)+len(a.Permits)+len(a.Decrees) == 0 {
 		_, err := ParseNotice(text)
 		return Announcement{}, err
 	}

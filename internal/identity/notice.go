@@ -99,7 +99,7 @@ func ParseNotice(text string) (n Notice, err error) {
 // neither key has the name: mail tells keys apart only by their generations. Nor has any key the name if a notice
 // of a lower generation has a later date, or shows a revocation that the highest does not name.
 //
-// The set also holds each [Conflict] until a notice settles it.
+// The set also holds each [Conflict] until a notice settles it, and each [Decree] that stands.
 //
 // A nil *Notices is empty.
 type Notices struct {
@@ -108,6 +108,7 @@ type Notices struct {
 	byName    map[Name][]Notice
 	moves     int
 	conflicts conflicts
+	decrees   decrees
 }
 
 // NewNotices returns an empty set for that authority's network.
@@ -247,5 +248,5 @@ func (s *Notices) Remedy(name Name) string {
 // Overrule reports whether the certificate's keys have lost their name.
 func (s *Notices) Overrule(c Certificate) bool {
 	list := s.Of(c.Name)
-	return list != nil && (s.Revoked(c.Name) || list[0].Keys != c.Keys)
+	return list != nil && (s.Revoked(c.Name) || list[0].Keys != c.Keys) || s.ShutsOut(c)
 }

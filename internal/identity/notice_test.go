@@ -9,7 +9,7 @@ import (
 
 func replaced(authority byte, name Name, generation Generation) Membership {
 	signer, keys := NewKeys(Seed{authority}), NewKeys(Seed{authority, byte(generation)}).Public()
-	return Membership{Network{"harborline", signer.Public().Verify}, Issue(signer, name, keys), IssueNotice(signer, name, generation, keys)}
+	return Membership{Network{"harborline", signer.Public().Verify}, Issue(signer, name, keys), IssueNotice(signer, name, generation, keys), Decree{}}
 }
 
 func TestNoticesComeOutTheSameInAnyOrder(t *testing.T) {

@@ -57,19 +57,20 @@ type Membership struct {
 	Network     Network
 	Certificate Certificate
 	Notice      Notice // if the certificate replaces another. It ends a line, so others keep their format.
+	Delegation  Decree // in place of that, if a volunteer has signed it. So a card brings its friends all that they need.
 }
 
 // String is the certificate as one line.
 func (m Membership) String() string {
-	return certificateKind.format(m.appendNotice(m.append(nil))) + m.Notice.Date.suffix()
+	return certificateKind.formatAs(m.version(), m.appendNotice(m.append(nil))) + m.Notice.Date.suffix()
 }
 
 // ParseMembership finds a certificate in text and checks that the network it names has signed it.
 func ParseMembership(text string) (Membership, error) {
 	var m Membership
-	err := certificateKind.parse(text, func(r *wire.Reader) {
+	err := certificateKind.parseAny(text, func(version byte, r *wire.Reader) {
 		m.read(r)
-		m.readNotice(r)
+		m.readNotice(version, r)
 	})
 	if err == nil && m.Notice != (Notice{}) {
 		m.Notice.Date, err = dateAfter(m.String(), text)
@@ -101,14 +102,28 @@ func (m *Membership) read(r *wire.Reader) {
 	m.Certificate = ReadCertificate(r)
 }
 
+func (m Membership) version() byte {
+	if m.Delegation != (Decree{}) {
+		return decreeVersion
+	}
+	return lineVersion
+}
+
 func (m Membership) appendNotice(b []byte) []byte {
+	if m.Delegation != (Decree{}) {
+		return m.Delegation.Append(b)
+	}
 	if m.Notice == (Notice{}) {
 		return b
 	}
 	return m.Notice.Append(b)
 }
 
-func (m *Membership) readNotice(r *wire.Reader) {
+func (m *Membership) readNotice(version byte, r *wire.Reader) {
+	if version == decreeVersion {
+		m.Delegation = ReadDecree(r)
+		return
+	}
 	if r.Len() == 0 {
 		return
 	}
@@ -118,7 +133,13 @@ func (m *Membership) readNotice(r *wire.Reader) {
 }
 
 func (m Membership) verify() error {
-	if !m.Certificate.IssuedBy(m.Network.Authority) || m.Notice != (Notice{}) && !m.Notice.IssuedBy(m.Network.Authority) {
+	var signed bool
+	if d, delegated := m.Delegation.Delegation(); delegated {
+		signed = m.Delegation.IssuedBy(m.Network.Authority) && d.Issued(m.Certificate)
+	} else {
+		signed = m.Delegation == Decree{} && m.Certificate.IssuedBy(m.Network.Authority)
+	}
+	if !signed || m.Notice != (Notice{}) && !m.Notice.IssuedBy(m.Network.Authority) {
 		return fmt.Errorf("the certificate of %s was not signed by the network %s", m.Certificate.Name, m.Network)
 	}
 	return nil
@@ -132,16 +153,16 @@ type Card struct {
 
 // String is the card as one line.
 func (c Card) String() string {
-	return cardKind.format(c.Membership.appendNotice(wire.AppendBytes(c.Membership.append(nil), c.Address))) + c.Membership.Notice.Date.suffix()
+	return cardKind.formatAs(c.Membership.version(), c.Membership.appendNotice(wire.AppendBytes(c.Membership.append(nil), c.Address))) + c.Membership.Notice.Date.suffix()
 }
 
 // ParseCard finds a card in text and checks its certificate as ParseMembership does.
 func ParseCard(text string) (Card, error) {
 	var c Card
-	err := cardKind.parse(text, func(r *wire.Reader) {
+	err := cardKind.parseAny(text, func(version byte, r *wire.Reader) {
 		c.Membership.read(r)
 		c.Address = string(r.Bytes(MaxAddress))
-		c.Membership.readNotice(r)
+		c.Membership.readNotice(version, r)
 	})
 	if err == nil && c.Membership.Notice != (Notice{}) {
 		c.Membership.Notice.Date, err = dateAfter(c.String(), text)

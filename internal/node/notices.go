@@ -11,6 +11,8 @@ import (
 type NoticeKeeper interface {
 	// Noticed gives each notice that is news to this boot.
 	Noticed(identity.Notice)
+	// Decreed does so for each decree.
+	Decreed(identity.Decree)
 }
 
 // Announce takes a notice of the authority, which then spreads to every node.
@@ -25,9 +27,24 @@ func (b *Bare) Announce(now time.Duration, notice identity.Notice) error {
 	return b.n.Announce(now, notice)
 }
 
+// Proclaim is Announce for a decree.
+func (n *Node) Proclaim(now time.Duration, d identity.Decree) error {
+	err := n.relay.Proclaim(d)
+	n.obeyNotices(now)
+	return err
+}
+
+// Proclaim is like [Node.Proclaim].
+func (b *Bare) Proclaim(now time.Duration, d identity.Decree) error { return b.n.Proclaim(now, d) }
+
 // withNotices gives a node its own set of notices, and its generation.
-func withNotices(self identity.Self, notices []identity.Notice) (identity.Self, error) {
+func withNotices(self identity.Self, notices []identity.Notice, decrees []identity.Decree) (identity.Self, error) {
 	self.Notices = identity.NewNotices(self.Authority)
+	for _, d := range decrees {
+		if _, err := self.Notices.AddDecree(d); err != nil {
+			return self, err
+		}
+	}
 	for _, notice := range notices {
 		if _, err := self.Notices.Add(notice); err != nil {
 			return self, err
@@ -44,6 +61,10 @@ func (n *Node) obeyNotices(now time.Duration) {
 	if until := n.relay.ComparingUntil; n.mail != nil && until != 0 {
 		n.relay.ComparingUntil = 0
 		n.mail.ExpectNotices(until)
+	}
+	if decrees := n.relay.NewDecrees; len(decrees) > 0 {
+		n.relay.NewDecrees = nil
+		n.obeyDecrees(now, decrees)
 	}
 	news := n.relay.News
 	if len(news) == 0 {
@@ -68,10 +89,33 @@ func (n *Node) obeyNotices(now time.Duration) {
 	}
 }
 
-// current leaves out the friends that are revoked, and gives the others their latest keys. A friendship is with a name.
+func (n *Node) obeyDecrees(now time.Duration, news []identity.Decree) {
+	for _, d := range news {
+		if n.noticeKeeper != nil {
+			n.noticeKeeper.Decreed(d)
+		}
+	}
+	if notices := n.self.Notices; slices.ContainsFunc(notices.Delegations(), notices.Withdrawn) &&
+		slices.ContainsFunc(news, func(d identity.Decree) bool {
+			return d.Kind == identity.DelegationDecree || d.Kind == identity.WithdrawalDecree
+		}) {
+		n.obeyWithdrawals(now)
+	}
+}
+
+// obeyWithdrawals drops the keys that are shut out, and takes back the friends that a second withdrawal keeps.
+func (n *Node) obeyWithdrawals(now time.Duration) {
+	if n.useFriends(now, n.friends); n.mail != nil { // first, since the post takes a friend's key from its link
+		for _, name := range n.post.ForgetShutOut() {
+			n.mail.Noticed(now, name)
+		}
+	}
+}
+
+// current leaves out the friends that are revoked or shut out, and gives the others their latest keys. A friendship is with a name.
 func (n *Node) current(friends []Friend) []Friend {
 	notices := n.self.Notices
-	friends = slices.DeleteFunc(slices.Clone(friends), func(f Friend) bool { return notices.Revoked(f.Certificate.Name) })
+	friends = slices.DeleteFunc(slices.Clone(friends), func(f Friend) bool { return notices.Revoked(f.Certificate.Name) || notices.ShutsOut(f.Certificate) })
 	for i := range friends {
 		if c := &friends[i].Certificate; notices.Of(c.Name) != nil {
 			*c = identity.Certificate{Name: c.Name, Keys: notices.Of(c.Name)[0].Keys} // the notice has the signature

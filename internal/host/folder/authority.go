@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,8 +27,8 @@ func CreateNetwork(dir string, name identity.Name) (network identity.Network, er
 		return network, err
 	}
 	err = editing(dir, func() error {
-		if old, err := readNetworkName(dir); err == nil {
-			return fmt.Errorf("%s already holds the authority of the network %s", dir, old)
+		if old, err := readNetwork(dir); err == nil {
+			return fmt.Errorf("%s already holds the authority of the network %s", dir, old.network.Name)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -48,25 +50,56 @@ func CreateNetwork(dir string, name identity.Name) (network identity.Network, er
 
 // Enroll gives a request its name. A name is given once: the same request gets the same certificate again.
 func Enroll(dir string, request identity.Request) (identity.Membership, error) {
-	a, err := openAuthority(dir)
+	a, err := openIssuer(dir)
 	if err != nil {
 		return identity.Membership{}, err
 	}
-	m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, request.Name(), request.Keys())}
-	if err := editing(dir, func() error { return record(dir, &m, Save) }); err != nil {
+	m := a.certify(request)
+	if err := editing(dir, func() error {
+		decrees, err := a.decrees()
+		if err != nil {
+			return err
+		}
+		return a.record(decrees, &m, Save)
+	}); err != nil {
 		return identity.Membership{}, err
 	}
 	return m, nil
 }
 
-func record(dir string, m *identity.Membership, save func(path, text string) error) error {
-	name := m.Certificate.Name
+func (a authority) certify(request identity.Request) identity.Membership {
+	issue := identity.Issue
+	if a.isVolunteer() {
+		issue = identity.IssueAsVolunteer
+	}
+	return identity.Membership{Network: a.network, Certificate: issue(a.keys, request.Name(), request.Keys()), Delegation: a.delegation}
+}
+
+func checkNoRole(decrees *identity.Notices, name identity.Name) error {
+	if decrees.Decree(identity.RoleDecree, string(name)) != (identity.Decree{}) {
+		return fmt.Errorf("%s is the name of a role: choose another name", name)
+	}
+	return nil
+}
+
+func errSameID(name, taken identity.Name) error {
+	return fmt.Errorf("the name %s has the same short ID as %s, which is taken: choose another name", name, taken)
+}
+
+func (a authority) record(decrees *identity.Notices, m *identity.Membership, save func(path, text string) error) error {
+	dir, name := a.dir, m.Certificate.Name
+	if d, ok := a.delegation.Delegation(); ok && !d.Names.Covers(name) {
+		return fmt.Errorf("this folder gives only the names %s: choose such a name, or send the request of %s to the authority", d.Names, name)
+	}
 	if _, err := os.Stat(filepath.Join(dir, issuedDir)); err != nil {
 		return fmt.Errorf("the record of the names that were given is gone, so restore it from a backup: %w", err)
 	}
 	path := issuedPath(dir, name, ".cert")
 	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if err := cmp.Or(checkFree(decrees, name), checkNoRole(decrees, name)); err != nil {
+			return err
+		}
 		return save(path, m.String()+"\n")
 	}
 	if err != nil {
@@ -79,28 +112,52 @@ func record(dir string, m *identity.Membership, save func(path, text string) err
 	case old.Network.Authority != m.Network.Authority:
 		return fmt.Errorf("%s was not issued with the key in %s", path, authorityKeyFile)
 	case old.Certificate.Name != name:
-		return fmt.Errorf("the name %s has the same short ID as %s, which is taken: choose another name", name, old.Certificate.Name)
+		return errSameID(name, old.Certificate.Name)
 	}
 	holder := old.Certificate.Keys
 	later, err := issuedNotices(dir, name)
 	if len(later) > 0 {
 		m.Notice = later[len(later)-1]
 		holder = m.Notice.Keys
+	} else if holder == m.Certificate.Keys {
+		*m = old // which may be a volunteer's
 	}
 	switch {
 	case err != nil || holder == m.Certificate.Keys:
 		return err
+	case a.isVolunteer():
+		return fmt.Errorf("the name %s is already given to another node: choose another name, or ask the authority if that node is lost or stolen", name)
 	case holder == identity.PublicKeys{}:
 		return fmt.Errorf("the name %s is revoked: give it to new keys with --replace, or choose another name", name)
 	}
 	return fmt.Errorf("the name %s is already given to another node: choose another name, or use --replace if that node is lost or stolen", name)
 }
 
-// Roster returns the names that an authority has given and not revoked, in order.
-func Roster(dir string) (names []identity.Name, _ error) {
-	if _, err := readNetworkName(dir); err != nil {
+// List returns the names that an authority has given and not revoked, in order, as lines of text.
+// In a volunteer's, a comment after each name has the certificate, for Import.
+func List(dir string) (lines []string, _ error) {
+	a, err := readNetwork(dir)
+	if err != nil {
 		return nil, err
 	}
+	members, err := issued(dir)
+	for _, m := range members {
+		later, err := issuedNotices(dir, m.Certificate.Name)
+		if err != nil {
+			return nil, err
+		}
+		if len(later) == 0 || !later[len(later)-1].Revokes() {
+			lines = append(lines, string(m.Certificate.Name))
+		}
+		if a.isVolunteer() {
+			lines = append(lines, "# "+m.String())
+		}
+	}
+	return lines, err
+}
+
+// issued returns the first certificate of each name that was ever given, in order.
+func issued(dir string) (members []identity.Membership, _ error) {
 	files, err := os.ReadDir(filepath.Join(dir, issuedDir))
 	if err != nil {
 		return nil, err
@@ -118,37 +175,37 @@ func Roster(dir string) (names []identity.Name, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		later, err := issuedNotices(dir, m.Certificate.Name)
-		if err != nil {
-			return nil, err
-		}
-		if len(later) == 0 || !later[len(later)-1].Revokes() {
-			names = append(names, m.Certificate.Name)
-		}
+		members = append(members, m)
 	}
-	slices.Sort(names)
-	return names, nil
+	slices.SortFunc(members, func(a, b identity.Membership) int { return cmp.Compare(a.Certificate.Name, b.Certificate.Name) })
+	return members, nil
 }
 
-func readNetworkName(dir string) (name identity.Name, err error) {
+// readNetwork reads no key. So only a volunteer's folder gives the authority's.
+func readNetwork(dir string) (a authority, err error) {
 	path := filepath.Join(dir, networkFile)
 	text, err := ReadText(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", missing(`there is no authority in %s: run "voltmesh network create NAME", or name its folder with --dir`, dir)
+		return a, missing(`there is no authority in %s: run "voltmesh network create NAME", or name its folder with --dir`, dir)
 	}
 	if err != nil {
-		return "", err
+		return a, err
 	}
 	tables, err := parseTables(path, text)
 	if err != nil {
-		return "", err
+		return a, err
 	}
 	if len(tables) > 1 {
-		return "", tables[1].errorAt(tables[1].firstLine, "unknown section %.80q", tables[1].name)
+		return a, tables[1].errorAt(tables[1].firstLine, "unknown section %.80q", tables[1].name)
 	}
+	var key []byte
 	err = tables[0].read(
 		setting{"version", required, number(checkVersion, new(int))},
-		setting{"name", required, quoted(identity.ParseName, &name)},
+		setting{"name", required, quoted(identity.ParseName, &a.network.Name)},
+		setting{"authority", optional, quoted(hex.DecodeString, &key)},
+		setting{"delegation", optional, quoted(identity.ParseDecree, &a.delegation)},
 	)
-	return name, err
+	copy(a.network.Authority[:], key)
+	a.dir = dir
+	return a, err
 }

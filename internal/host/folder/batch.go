@@ -21,7 +21,7 @@ func ReadRequests(path string, file io.Reader) (string, error) { return decodeTe
 // EnrollAll is Enroll for each request in a file's text. A name is given for good, so one mistake refuses them all.
 // A request that is there twice is no mistake, and gets one certificate and a remark.
 func EnrollAll(dir, file, text string) (members []identity.Membership, remarks []string, _ error) {
-	a, err := openAuthority(dir)
+	a, err := openIssuer(dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -30,6 +30,10 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 		return nil, nil, fmt.Errorf(`%s has no request: one begins with "voltmesh-request-v1-"`, file)
 	}
 	err = editing(dir, func() error {
+		decrees, err := a.decrees()
+		if err != nil {
+			return err
+		}
 		var faults []error
 		seen, unsaved := map[string]identity.Found[identity.Request]{}, map[string]string{}
 		for _, r := range requests {
@@ -38,8 +42,8 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 			switch first, doubled := seen[place]; {
 			case err != nil:
 			case !doubled:
-				m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, name, r.Value.Keys())}
-				err = record(dir, &m, func(path, text string) error { unsaved[path] = text; return nil })
+				m := a.certify(r.Value)
+				err = a.record(decrees, &m, func(path, text string) error { unsaved[path] = text; return nil })
 				seen[place], members = r, append(members, m)
 			case first.Value == r.Value:
 				remarks = append(remarks, fmt.Sprintf("%s:%d: the request of %s is on line %d too, and counts once", file, r.Line, name, first.Line))
@@ -52,11 +56,8 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 				faults = append(faults, fmt.Errorf("%s:%d: %w", file, r.Line, err))
 			}
 		}
-		if len(faults) > mostFaults {
-			faults = append(faults[:mostFaults], fmt.Errorf("and %d more", len(faults)-mostFaults))
-		}
 		if len(faults) > 0 {
-			return fmt.Errorf("nobody was enrolled; mend or remove these lines:\n%w", errors.Join(faults...))
+			return refuseAll("nobody was enrolled", faults)
 		}
 		if err := saveTogether(filepath.Join(dir, issuedDir), unsaved); err != nil {
 			return fmt.Errorf("%w; it is safe to give the whole file again", err)
@@ -67,6 +68,13 @@ func EnrollAll(dir, file, text string) (members []identity.Membership, remarks [
 		return nil, remarks, err
 	}
 	return members, remarks, nil
+}
+
+func refuseAll(outcome string, faults []error) error {
+	if len(faults) > mostFaults {
+		faults = append(faults[:mostFaults], fmt.Errorf("and %d more", len(faults)-mostFaults))
+	}
+	return fmt.Errorf("%s; mend or remove these lines:\n%w", outcome, errors.Join(faults...))
 }
 
 // saveTogether is Save for new files of one folder. Syncs that overlap share the disk's flushes, and the folder needs one.

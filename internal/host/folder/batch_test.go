@@ -21,7 +21,7 @@ func BenchmarkEnrollAll(b *testing.B) {
 			b.Fatal(err)
 		}
 		_, _, err := EnrollAll(dir, "requests", requests.String())
-		if names, _ := Roster(dir); err != nil || len(names) != homes {
+		if names, _ := List(dir); err != nil || len(names) != homes {
 			b.Fatalf("%d are enrolled: %v", len(names), err)
 		}
 	}

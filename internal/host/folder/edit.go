@@ -178,7 +178,7 @@ func mergeAddresses(old, given string) string {
 }
 
 func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, given string) string) (friend Friend, err error) {
-	friend = Friend{Certificate: card.Membership.Certificate, Notice: card.Membership.Notice}
+	friend = Friend{Certificate: card.Membership.Certificate, Notice: card.Membership.Notice, Delegation: card.Membership.Delegation}
 	if friend.Address, err = ParseFriendAddress(card.Address); err != nil {
 		return friend, err
 	}
@@ -192,7 +192,9 @@ func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, 
 		}
 		withCard := n
 		withCard.Friends = append(slices.Clip(n.Friends), friend)
-		if notices, _ := withCard.Notices(dir); notices.Overrule(friend.Certificate) {
+		if notices, _ := withCard.Notices(dir); notices.ShutsOut(friend.Certificate) {
+			return fmt.Errorf("the volunteer who enrolled %s has been withdrawn, and had not listed it: its owner must ask the authority for a certificate", friend.Certificate.Name)
+		} else if notices.Overrule(friend.Certificate) {
 			return fmt.Errorf("the keys on this card have lost the name %s: ask for the card of its new node", friend.Certificate.Name)
 		}
 		text := s.text

@@ -74,6 +74,7 @@ type Friend struct {
 	KbitPerS    int             // the link's nominal rate, or 0 if it is not known
 	CapKbitPerS int             // the most that the link may carry each way, or 0
 	Notice      identity.Notice // that of its certificate, if that replaces another
+	Delegation  identity.Decree // of the volunteer who has signed its certificate, if one has
 }
 
 // Card returns the node's card. With no address given or set, a node that listens on one address can be reached there. One

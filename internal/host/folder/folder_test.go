@@ -51,7 +51,7 @@ func wantError(t *testing.T, err error, words string) {
 func sample(t testing.TB) (dir string, n Node, text string) {
 	dir = t.TempDir()
 	n = Node{Seed: seedOf("a"), Membership: member("a"), Listen: "127.0.0.1:7000", API: "[::1]:7001", Token: NewToken(), Friends: []Friend{
-		{member("b").Certificate, "b.example:7117", 250, 0, identity.Notice{}}, {member("c").Certificate, "", 0, 64, identity.Notice{}},
+		{member("b").Certificate, "b.example:7117", 250, 0, identity.Notice{}, identity.Decree{}}, {member("c").Certificate, "", 0, 64, identity.Notice{}, identity.Decree{}},
 	}}
 	check(t, Write(dir, n))
 	return dir, n, must(ReadText(filepath.Join(dir, SettingsFile)))
@@ -157,7 +157,7 @@ func TestFriendEditsKeepTheRest(t *testing.T) {
 		t.Errorf("adding and removing a friend left:\n%s", got)
 	}
 	must(AddFriend(dir, identity.Card{Membership: member("b"), Address: "192.0.2.2:2"}, Rates{}))
-	if got, want := must(Load(dir)).Friends, []Friend{n.Friends[1], {member("b").Certificate, "192.0.2.2:2", 250, 0, identity.Notice{}}}; !reflect.DeepEqual(got, want) {
+	if got, want := must(Load(dir)).Friends, []Friend{n.Friends[1], {member("b").Certificate, "192.0.2.2:2", 250, 0, identity.Notice{}, identity.Decree{}}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("after a new card: %+v", got)
 	}
 	wantError(t, RemoveFriend(dir, "d"), "not a friend")

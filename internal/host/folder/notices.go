@@ -20,6 +20,8 @@ const (
 	noticesRoom = 64 << 10
 	// backupNotices about names that are no friends take half of the largest backup at most.
 	backupNotices = 512
+	// backupDecrees take a tenth.
+	backupDecrees = 64
 )
 
 // ErrNoticesUnknown says that a file of notices cannot be read, and that the other has none.
@@ -30,23 +32,20 @@ func noticesIn(dir string) Small { return Small{filepath.Join(dir, noticesFile),
 // dataNotices has no room set aside, since one file that takes them is enough.
 func dataNotices(dir string) Small { return Small{Path: filepath.Join(dir, DataDir, noticesFile)} }
 
-func readNotices(file Small) (list []identity.Notice, _ error) {
+// readNotices skips the lines that are damaged.
+func readNotices(file Small) (list identity.Announcement, _ error) {
 	err := briefly(func(ctx context.Context) error {
 		text, err := file.Read(ctx)
-		list = parseNotices(text)
+		for line := range strings.Lines(string(text)) {
+			if notice, err := identity.ParseNotice(line); err == nil {
+				list.Notices = append(list.Notices, notice)
+			} else if decree, err := identity.ParseDecree(line); err == nil {
+				list.Decrees = append(list.Decrees, decree)
+			}
+		}
 		return err
 	})
 	return list, err
-}
-
-// parseNotices skips the lines that are damaged.
-func parseNotices(text []byte) (list []identity.Notice) {
-	for line := range strings.Lines(string(text)) {
-		if notice, err := identity.ParseNotice(line); err == nil {
-			list = append(list, notice)
-		}
-	}
-	return list
 }
 
 func formatLines[T fmt.Stringer](list []T) string {
@@ -61,10 +60,10 @@ func formatLines[T fmt.Stringer](list []T) string {
 func (n Node) Notices(dir string) (*identity.Notices, error) {
 	list, err := readNotices(noticesIn(dir))
 	inData, dataErr := readNotices(dataNotices(dir))
-	if err != nil && (dataErr != nil || len(inData) == 0) {
+	if err != nil && (dataErr != nil || len(inData.Notices)+len(inData.Decrees) == 0) {
 		err = fmt.Errorf("%w: %w; if that file is ruined, delete it, and friends send the notices again", ErrNoticesUnknown, err)
 	}
-	return n.noticesWith(append(list, inData...)), errors.Join(err, dataErr)
+	return n.noticesWith(list, inData), errors.Join(err, dataErr)
 }
 
 // NoticesOutsideData is like Notices, but does not touch the disk of data/.
@@ -80,20 +79,27 @@ func (n Node) NoticesInData(dir string) (*identity.Notices, error) {
 }
 
 // NoticesOnCards returns those of the node's own certificate, and of its friends'.
-func (n Node) NoticesOnCards() *identity.Notices { return n.noticesWith(nil) }
+func (n Node) NoticesOnCards() *identity.Notices { return n.noticesWith() }
 
-func (n Node) noticesWith(list []identity.Notice) *identity.Notices {
-	list = append(slices.Clip(list), n.Membership.Notice)
+func (n Node) noticesWith(lists ...identity.Announcement) *identity.Notices {
+	onCards := identity.Announcement{Notices: []identity.Notice{n.Membership.Notice}, Decrees: []identity.Decree{n.Membership.Delegation}}
 	for _, f := range n.Friends {
-		list = append(list, f.Notice)
+		onCards.Notices, onCards.Decrees = append(onCards.Notices, f.Notice), append(onCards.Decrees, f.Delegation)
 	}
 	set := identity.NewNotices(n.Membership.Network.Authority)
-	addNotices(set, list)
+	for _, list := range append(lists, onCards) {
+		addNotices(set, list)
+	}
 	return set
 }
 
-func addNotices(set *identity.Notices, list []identity.Notice) {
-	for _, notice := range list {
+func addNotices(set *identity.Notices, list identity.Announcement) {
+	for _, decree := range list.Decrees {
+		if decree != (identity.Decree{}) {
+			set.AddDecree(decree)
+		}
+	}
+	for _, notice := range list.Notices {
 		if notice != (identity.Notice{}) {
 			set.Add(notice) // one of another network is skipped like a damaged one
 		}
@@ -109,11 +115,27 @@ func (n Node) Announce(dir string, notices ...identity.Notice) (*identity.Notice
 			return nil, err
 		}
 	}
-	err := saveNotices(noticesIn(dir), set.All())
+	return n.saveAnnounced(dir, set)
+}
+
+// Proclaim is Announce for decrees.
+func (n Node) Proclaim(dir string, decrees []identity.Decree) (*identity.Notices, error) {
+	set, _ := n.NoticesOutsideData(dir)
+	for _, decree := range decrees {
+		if _, err := set.AddDecree(decree); err != nil {
+			return nil, err
+		}
+	}
+	return n.saveAnnounced(dir, set)
+}
+
+func (n Node) saveAnnounced(dir string, set *identity.Notices) (*identity.Notices, error) {
+	lines := formatLines(set.All()) + formatLines(set.Decrees())
+	err := saveNotices(noticesIn(dir), lines)
 	if err == nil && Running(dir) {
 		return set, nil
 	}
-	if dataErr := n.saveDataNotices(dir, set.All()); err != nil && dataErr != nil {
+	if dataErr := n.saveDataNotices(dir, lines); err != nil && dataErr != nil {
 		return nil, errors.Join(err, dataErr)
 	}
 	inData, _ := readNotices(dataNotices(dir))
@@ -122,11 +144,12 @@ func (n Node) Announce(dir string, notices ...identity.Notice) (*identity.Notice
 }
 
 // KeepNotices adds genuine notices to both files. It does not wait long for either disk.
-func (n Node) KeepNotices(dir string, notices []identity.Notice) (inFolder, inData error) {
-	return saveNotices(noticesIn(dir), notices), n.saveDataNotices(dir, notices)
+func (n Node) KeepNotices(dir string, notices []identity.Notice, decrees ...identity.Decree) (inFolder, inData error) {
+	lines := formatLines(notices) + formatLines(decrees)
+	return saveNotices(noticesIn(dir), lines), n.saveDataNotices(dir, lines)
 }
 
-func (n Node) saveDataNotices(dir string, notices []identity.Notice) error {
+func (n Node) saveDataNotices(dir, lines string) error {
 	data := filepath.Join(dir, DataDir)
 	err := briefly(func(ctx context.Context) error {
 		_, err := dataNotices(dir).inTurn(ctx, func() ([]byte, error) {
@@ -140,14 +163,14 @@ func (n Node) saveDataNotices(dir string, notices []identity.Notice) error {
 	if err != nil {
 		return err
 	}
-	return saveNotices(dataNotices(dir), notices)
+	return saveNotices(dataNotices(dir), lines)
 }
 
 // saveNotices gives a file those that it lacks.
-func saveNotices(file Small, notices []identity.Notice) error {
+func saveNotices(file Small, lines string) error {
 	return briefly(func(ctx context.Context) error {
 		return file.Edit(ctx, func(old []byte) ([]byte, error) {
-			return withLines(old, formatLines(notices)), nil
+			return withLines(old, lines), nil
 		})
 	})
 }
@@ -187,7 +210,8 @@ func (n Node) forBackup(set *identity.Notices) string {
 			others = append(others, notice)
 		}
 	}
-	return formatLines(append(friends, others[max(0, len(others)-backupNotices):]...))
+	decrees := set.Decrees()
+	return formatLines(append(friends, others[max(0, len(others)-backupNotices):]...)) + formatLines(decrees[max(0, len(decrees)-backupDecrees):])
 }
 
 // restoreNotices adds to what the folder has. A start checks their signatures.

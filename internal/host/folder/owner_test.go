@@ -30,7 +30,7 @@ func TestNoCommandTakesAnotherKeysData(t *testing.T) {
 	wantError(t, Join(withData(t, dir, other), n.Membership), "the mail of another node, b,")
 	wantError(t, backup.Restore(dir), "the mail of another node, b,")
 	must(n.Announce(dir, revocation("c")))
-	if list := must(readNotices(dataNotices(dir))); list != nil {
+	if list := must(readNotices(dataNotices(dir))); list.Notices != nil {
 		t.Error("a notice was written into another node's data/")
 	}
 }

@@ -17,19 +17,39 @@ import (
 // Beside a name's first certificate lie all the notices that were issued for it, oldest first. Each is saved before it is printed.
 const noticesExt = ".notices"
 
-// An authority is one whose folder has been read.
+// An authority is one whose folder has been read, or a volunteer.
 type authority struct {
-	dir     string
-	keys    identity.Keys
-	network identity.Network
+	dir        string
+	keys       identity.Keys
+	network    identity.Network
+	delegation identity.Decree // a volunteer's
 }
 
-func openAuthority(dir string) (a authority, err error) {
-	if a.network.Name, err = readNetworkName(dir); err != nil {
+func (a authority) isVolunteer() bool { return a.delegation != identity.Decree{} }
+
+// openAuthority refuses a volunteer's folder.
+func openAuthority(dir string) (authority, error) {
+	a, err := openIssuer(dir)
+	if err == nil && a.isVolunteer() {
+		err = fmt.Errorf("%s is a volunteer's folder, which can only enroll new names and list them: ask the authority", dir)
+	}
+	return a, err
+}
+
+func openIssuer(dir string) (a authority, err error) {
+	if a, err = readNetwork(dir); err != nil {
+		return a, err
+	}
+	if a.isVolunteer() {
+		seed, err := readKey(filepath.Join(dir, volunteerKeyFile))
+		a.keys = identity.NewKeys(seed)
+		if d, _ := a.delegation.Delegation(); err == nil && (d.Key != a.keys.Public().Verify || !a.delegation.IssuedBy(a.network.Authority)) {
+			err = fmt.Errorf("%s and %s in %s do not belong together: copy the volunteer's folder again", volunteerKeyFile, networkFile, dir)
+		}
 		return a, err
 	}
 	seed, err := readKey(filepath.Join(dir, authorityKeyFile))
-	a.dir, a.keys = dir, identity.NewKeys(seed)
+	a.keys = identity.NewKeys(seed)
 	a.network.Authority = a.keys.Public().Verify
 	if err != nil {
 		return a, err
@@ -90,7 +110,8 @@ func (a authority) history(name identity.Name) ([]identity.Notice, error) {
 	first, damage := identity.ParseMembership(text)
 	switch {
 	case err != nil || damage == nil && first.Certificate.Name != name:
-		return nil, fmt.Errorf(`the name %s has not been given: "voltmesh network list" prints those that have`, name)
+		return nil, fmt.Errorf(`the name %s has not been given: "voltmesh network list" prints those that have. `+
+			`If a volunteer has given it, first take in her list with --import`, name)
 	case damage != nil:
 		return nil, fmt.Errorf("%s: %w", path, damage)
 	case first.Network.Authority != a.network.Authority:

@@ -31,8 +31,8 @@ func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
 	refused(Enroll, 0, "already given")
 	refused(Replace, 0, "have had the name")
 
-	if notice := must(Revoke(dir, "a", 0, 0)); !notice.Revokes() || notice.Generation != 1 || !must(Revoke(dir, "a", 0, 0)).Is(notice) || len(must(Roster(dir))) > 0 {
-		t.Error(notice, must(Roster(dir)))
+	if notice := must(Revoke(dir, "a", 0, 0)); !notice.Revokes() || notice.Generation != 1 || !must(Revoke(dir, "a", 0, 0)).Is(notice) || len(must(List(dir))) > 0 {
+		t.Error(notice, must(List(dir)))
 	}
 	refused(Enroll, 1, "revoked")
 	refused(Replace, 1, "have had the name")
@@ -42,7 +42,7 @@ func TestKeysThatHaveLostANameNeverGetItBack(t *testing.T) {
 		}
 	}
 	refused(Replace, 100, "63 times")
-	if !slices.Equal(must(Roster(dir)), []identity.Name{"a"}) {
+	if !slices.Equal(must(List(dir)), []string{"a"}) {
 		t.Error("the name is not listed")
 	}
 	check(t, os.WriteFile(issuedPath(dir, "a", noticesExt), []byte(second.Notice.String()[:80]), fileMode))
@@ -97,12 +97,12 @@ func TestATieAfterAForgottenRevocationNeedsTheWholeRemedy(t *testing.T) {
 	dir, backup := authorityAndBackup(t)
 	all := []identity.Notice{must(Revoke(dir, "a", 0, 0)), must(Replace(dir, requestOfA(2))).Notice, must(Replace(backup, requestOfA(3))).Notice}
 	heard := identity.NewNotices(must(openAuthority(dir)).network.Authority)
-	if addNotices(heard, all); !heard.Revoked("a") || heard.Tied("a") {
+	if addNotices(heard, identity.Announcement{Notices: all}); !heard.Revoked("a") || heard.Tied("a") {
 		t.Error("one more replacement is said to be enough")
 	}
 	must(Revoke(backup, "a", 1, 0))
 	must(heard.Add(must(Replace(backup, requestOfA(4))).Notice))
-	if addNotices(heard, all); heard.Revoked("a") {
+	if addNotices(heard, identity.Announcement{Notices: all}); heard.Revoked("a") {
 		t.Error("the remedy does not help")
 	}
 }

@@ -145,7 +145,7 @@ func (s *settings) checkFriends(self identity.Membership) (friends []Friend, err
 		if err != nil {
 			return nil, f.table.errorAt(f.table.firstLine, "friend %s: %v", f.name, err)
 		}
-		friends = append(friends, Friend{m.Certificate, f.address, f.kbitPerS, f.capKbitPerS, m.Notice})
+		friends = append(friends, Friend{m.Certificate, f.address, f.kbitPerS, f.capKbitPerS, m.Notice, m.Delegation})
 	}
 	return friends, nil
 }
@@ -172,7 +172,7 @@ func formatFriend(network identity.Network, f Friend) string {
 	if f.CapKbitPerS != 0 {
 		text += fmt.Sprintf("cap_kbit_s = %d\n", f.CapKbitPerS)
 	}
-	return text + fmt.Sprintf("certificate = %q\n", identity.Membership{Network: network, Certificate: f.Certificate, Notice: f.Notice})
+	return text + fmt.Sprintf("certificate = %q\n", identity.Membership{Network: network, Certificate: f.Certificate, Notice: f.Notice, Delegation: f.Delegation})
 }
 
 func asItIs(text string) (string, error) { return text, nil }

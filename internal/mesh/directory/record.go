@@ -58,7 +58,7 @@ func parseRecord(encoded []byte) (r Record, err error) {
 // checkRecord reports whether a record is genuine, and is of the keys that have that node's name.
 func (v *view) checkRecord(id wire.ID, encoded []byte) (Record, bool) {
 	r, err := parseRecord(encoded)
-	ok := err == nil && r.Certificate.Name.ID() == id && !v.self.Notices.Overrule(r.Certificate) && r.Certificate.IssuedBy(v.self.Authority) &&
+	ok := err == nil && r.Certificate.Name.ID() == id && v.self.Trusts(r.Certificate) &&
 		(r.Era == FirstEra || r.Certificate.Keys.Verify.Verify(recordPurpose, r.appendClaim(nil), r.signature))
 	return r, ok
 }

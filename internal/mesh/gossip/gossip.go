@@ -7,8 +7,6 @@ package gossip
 
 import (
 	"cmp"
-	"encoding/binary"
-	"hash/crc32"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/wire"
@@ -24,72 +22,63 @@ const (
 	kindConflictDigest
 	kindAskConflicts
 	kindConflicts
+	kindDecreeDigest // these three are like the first three
+	kindDecreeBuckets
+	kindDecrees
 )
 
 const (
 	buckets = 64
 	// LeastRoom fits any message that cannot be split.
-	LeastRoom = max(1+buckets*(1+8), 1+identity.MaxOfName*(identity.MaxNotice+2+identity.MaxDate))
+	LeastRoom = max(1+buckets*(1+8), 1+identity.MaxDecree, 1+identity.MaxOfName*(identity.MaxNotice+2+identity.MaxDate))
 )
 
-func bucketOf(name identity.Name) uint32 { return crc32.ChecksumIEEE([]byte(name)) % buckets }
-
-// digests need no hash: only the authority can make a signature, and it cannot choose one.
-func digests(set *identity.Notices) (each [buckets]uint64, sum uint64) {
+func digests(set *identity.Notices) (each digest) {
 	for _, name := range set.Names() {
 		for _, n := range set.Of(name) {
-			d := binary.BigEndian.Uint64(n.Signature[:]) + binary.BigEndian.Uint64(n.Date.Signature[:])
-			each[bucketOf(name)] += d
-			sum += d
+			each.add(string(name), n.Signature)
+			each.add(string(name), n.Date.Signature)
 		}
 	}
-	return each, sum
+	return each
 }
 
 // A Peer is one end of a session that loses nothing. The zero value is that of a new session.
 // A friend can ask for each notice only once in it.
 type Peer struct {
-	sentDigest, heardDigest   bool
-	owesBuckets, heardBuckets bool
-	differs                   bool
-	owed                      []identity.Name // the last goes first, so that news does not wait for a long list
-	undated                   []byte          // the message that follows one of kindDated
-	conflicts                 conflictPeer
+	comparison
+	owed      []identity.Name // the last goes first, so that news does not wait for a long list
+	undated   []byte          // the message that follows one of kindDated
+	conflicts conflictPeer
+	decrees   decreePeer
 }
 
 // Offer has a name's notices sent.
 func (p *Peer) Offer(name identity.Name) { p.owed = append(p.owed, name) }
 
 // Differs reports whether the friend had other notices than this node as the session opened.
-func (p *Peer) Differs() bool { return p.differs }
+func (p *Peer) Differs() bool { return p.differs || p.decrees.differs }
 
 // Due reports whether Next has a message.
-func (p *Peer) Due(set *identity.Notices) bool { return p.noticesDue(set) || p.conflicts.due(set) }
+func (p *Peer) Due(set *identity.Notices) bool {
+	return p.noticesDue(set) || p.decrees.due(set) || p.conflicts.due(set)
+}
 
 func (p *Peer) noticesDue(set *identity.Notices) bool {
-	return len(p.owed) > 0 || p.undated != nil || p.owesBuckets || !p.sentDigest && len(set.Names()) > 0
+	return len(p.owed) > 0 || p.undated != nil || p.comparison.due(len(set.Names()))
 }
 
 // Next appends the message that is due. It takes at most room bytes, which must be LeastRoom or more.
 func (p *Peer) Next(b []byte, room int, set *identity.Notices) []byte {
-	if !p.noticesDue(set) { // those go first, as they may settle a conflict
-		return p.conflicts.next(b, room, set)
-	}
-	if len(p.owed) > 0 || p.undated != nil {
+	switch {
+	case len(p.owed) > 0 || p.undated != nil:
 		return append(b, p.nextNotices(room, set)...)
+	case p.noticesDue(set):
+		return p.comparison.next(b, kindDigest, digests(set))
+	case p.decrees.due(set):
+		return p.decrees.next(b, room, set)
 	}
-	each, sum := digests(set)
-	if !p.owesBuckets {
-		p.sentDigest = true
-		return binary.BigEndian.AppendUint64(append(b, kindDigest), sum)
-	}
-	p.owesBuckets, b = false, append(b, kindBuckets)
-	for i, d := range each {
-		if d != 0 {
-			b = binary.BigEndian.AppendUint64(append(b, byte(i)), d)
-		}
-	}
-	return b
+	return p.conflicts.next(b, room, set) // last, as the others may settle one
 }
 
 func (p *Peer) nextNotices(room int, set *identity.Notices) (message []byte) {
@@ -116,27 +105,25 @@ func (p *Peer) nextNotices(room int, set *identity.Notices) (message []byte) {
 	return dated
 }
 
-// Hear takes a message, and returns the notices that it has added to the set. It adds conflicts too, and stops at the first that is forged.
-func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news []identity.Notice, err error) {
+// News is what a message has added to the set, besides conflicts.
+type News struct {
+	Notices []identity.Notice
+	Decrees []identity.Decree
+}
+
+// Hear takes a message. It stops at the first thing in it that is forged.
+func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news News, err error) {
 	switch kind := in.Byte(); {
 	case in.Err() != nil:
 	case kind == kindDigest && !p.heardDigest:
-		_, sum := digests(set)
-		p.heardDigest, p.owesBuckets = true, in.Uint64() != sum
-		p.differs = p.owesBuckets
+		p.hearDigest(in, digests(set))
 	case kind == kindBuckets && !p.heardBuckets:
-		var theirs [buckets]uint64
-		for in.Len() > 0 {
-			i := in.Int(buckets - 1)
-			theirs[i] = in.Uint64()
-		}
-		ours, _ := digests(set)
+		differs := p.hearBuckets(in, digests(set))
 		for _, name := range set.Names() {
-			if i := bucketOf(name); ours[i] != theirs[i] {
+			if differs(string(name)) {
 				p.Offer(name)
 			}
 		}
-		p.heardBuckets = true
 	case kind == kindNotices || kind == kindDated:
 		for in.Len() > 0 {
 			n := identity.ReadNotice(in)
@@ -149,9 +136,11 @@ func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news []identity.Not
 			if added, err := set.Add(n); err != nil {
 				return news, err
 			} else if added {
-				news = append(news, n)
+				news.Notices = append(news.Notices, n)
 			}
 		}
+	case kindDecreeDigest <= kind && kind <= kindDecrees:
+		news.Decrees, err = p.decrees.hear(kind, in, set)
 	default:
 		err = p.conflicts.hear(kind, in, set)
 	}

@@ -71,6 +71,32 @@ func TestTwoEndsComeToAgree(t *testing.T) {
 	}
 }
 
+func decree(i int, serial uint64) identity.Decree {
+	const laterKind = 200
+	return identity.IssueDecree(authority, laterKind, fmt.Sprint("n", i), serial, string(make([]byte, i*97%(identity.MaxDecreeBody+1))))
+}
+
+func TestTwoEndsComeToAgreeOnDecreesOfAnyKind(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, subjects := range []int{1, 1, 1, 1, 2, 2, 5, 30, 200} {
+		a, b, both := newEnd(notice(1, 1)), newEnd(), newEnd()
+		for i := range subjects {
+			for _, e := range []*end{a, b} {
+				if serial := dice.Uint64N(3); serial > 0 {
+					e.set.AddDecree(decree(i, serial))
+					both.set.AddDecree(decree(i, serial))
+				}
+			}
+		}
+		talk(t, dice, a, b)
+		for _, d := range both.set.Decrees() {
+			if a.set.Decree(d.Kind, d.Subject) != d || b.set.Decree(d.Kind, d.Subject) != d {
+				t.Errorf("%d subjects: the ends differ on %s", subjects, d.Subject)
+			}
+		}
+	}
+}
+
 func TestEndsThatAgreeSayNextToNothing(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	if none, some := talk(t, dice, newEnd(), newEnd()), talk(t, dice, newEnd(notice(1, 1)), newEnd(notice(1, 1))); none != 0 || some != 2 {
@@ -99,10 +125,13 @@ func FuzzHear(f *testing.F) {
 	f.Add(notice(2, 1).Append([]byte{kindNotices}))
 	dated := notice(2, 1).Following(identity.Notice{}).Dated(authority, 1)
 	f.Add(wire.AppendBytes(dated.Append([]byte{kindDated}), dated.Date.Append(nil)))
+	f.Add(decree(1, 1).Append([]byte{kindDecrees}))
+	f.Add([]byte{kindDecreeBuckets, 63, 9: 1})
 	f.Fuzz(func(t *testing.T, message []byte) {
 		e := newEnd(held)
 		news, _ := e.Hear(wire.NewReader(message), e.set)
-		if len(e.owed) > 1 || slices.ContainsFunc(news, func(n identity.Notice) bool { return n != notice(2, 1) && n != dated }) {
+		if len(e.owed) > 1 || slices.ContainsFunc(news.Notices, func(n identity.Notice) bool { return n != notice(2, 1) && n != dated }) ||
+			slices.ContainsFunc(news.Decrees, func(d identity.Decree) bool { return d != decree(1, 1) }) {
 			t.Fatal(e.owed, news)
 		}
 	})

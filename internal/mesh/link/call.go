@@ -71,7 +71,7 @@ func (s *Set) receiveCall(now time.Duration, r *wire.Reader) bool {
 		return false
 	}
 	s.callAt = now + callRest
-	if s.self.Notices.Overrule(from) || !from.IssuedBy(s.self.Authority) {
+	if !s.self.Trusts(from) {
 		return false
 	}
 	s.Called(now, from, r.Rest())

@@ -51,7 +51,7 @@ func (s *Service) Wrap(to identity.Name, data []byte) []byte {
 func (s *Service) Unwrap(from identity.Name, wrapped []byte) (data []byte, ok bool) {
 	in := wire.NewReader(wrapped)
 	certificate, unique := identity.ReadCertificate(in), in.Take(16)
-	if in.Err() != nil || certificate.Name != from || s.self.Notices.Overrule(certificate) || !certificate.IssuedBy(s.self.Authority) {
+	if in.Err() != nil || certificate.Name != from || !s.self.Trusts(certificate) {
 		return nil, false
 	}
 	p := s.meet(certificate)

@@ -35,6 +35,5 @@ func readBeacon(payload []byte) (b beacon, err error) {
 }
 
 func (b *beacon) genuine(self *identity.Self) bool {
-	return !self.Notices.Overrule(b.origin) && b.origin.IssuedBy(self.Authority) &&
-		b.origin.Keys.Verify.Verify(beaconPurpose, b.claim(), b.signature)
+	return self.Trusts(b.origin) && b.origin.Keys.Verify.Verify(beaconPurpose, b.claim(), b.signature)
 }

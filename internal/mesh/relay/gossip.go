@@ -35,6 +35,15 @@ func (r *Relay) Announce(n identity.Notice) error {
 	return err
 }
 
+// Proclaim is Announce for a decree.
+func (r *Relay) Proclaim(d identity.Decree) error {
+	news, err := r.self.Notices.AddDecree(d)
+	if news {
+		r.passOnDecree(d, -1)
+	}
+	return err
+}
+
 // ReportConflict is like Announce. It fails for a pair that proves nothing.
 func (r *Relay) ReportConflict(c identity.Conflict) error {
 	news, err := r.self.Notices.AddConflict(c)
@@ -44,19 +53,22 @@ func (r *Relay) ReportConflict(c identity.Conflict) error {
 	return err
 }
 
-func (r *Relay) passOnConflicts() {
-	for slot := range r.ports {
-		if r.ports[slot].state != link.Closed {
-			r.Links.Wake(slot)
-		}
-	}
-}
+func (r *Relay) passOnConflicts() { r.tellFriends(-1, func(*gossip.Peer) {}) }
 
 func (r *Relay) passOn(n identity.Notice, from int) {
 	r.News = append(r.News, n)
+	r.tellFriends(from, func(p *gossip.Peer) { p.Offer(n.Name) })
+}
+
+func (r *Relay) passOnDecree(d identity.Decree, from int) {
+	r.NewDecrees = append(r.NewDecrees, d)
+	r.tellFriends(from, func(p *gossip.Peer) { p.OfferDecree(d) })
+}
+
+func (r *Relay) tellFriends(except int, offer func(*gossip.Peer)) {
 	for slot := range r.ports {
-		if port := &r.ports[slot]; slot != from && port.state != link.Closed {
-			port.gossip.Offer(n.Name)
+		if port := &r.ports[slot]; slot != except && port.state != link.Closed {
+			offer(&port.gossip.Peer)
 			r.Links.Wake(slot)
 		}
 	}
@@ -77,8 +89,11 @@ func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
 	if conflicts != r.self.Notices.AddedConflicts() {
 		r.passOnConflicts()
 	}
-	for _, n := range news {
+	for _, n := range news.Notices {
 		r.passOn(n, slot)
+	}
+	for _, d := range news.Decrees {
+		r.passOnDecree(d, slot)
 	}
 	if r.ports[slot].gossip.Differs() { // the next part takes a round trip, or more if it is lost
 		r.ComparingUntil = max(r.ComparingUntil, now+3*2*r.Links.At(slot).ExpectedDelay())

@@ -1,0 +1,68 @@
+package gossip
+
+import (
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// decreePeer compares decrees apart from notices, since a friend on 0c78beb7 skips them and would differ in every session.
+type decreePeer struct {
+	comparison
+	owed []identity.Decree // the last goes first
+}
+
+// OfferDecree has a decree sent.
+func (p *Peer) OfferDecree(d identity.Decree) { p.decrees.owed = append(p.decrees.owed, d) }
+
+func decreeDigests(set *identity.Notices) (each digest) {
+	for _, d := range set.Decrees() {
+		each.add(d.Subject, d.Signature)
+	}
+	return each
+}
+
+func (p *decreePeer) due(set *identity.Notices) bool {
+	return len(p.owed) > 0 || p.comparison.due(len(set.Decrees()))
+}
+
+func (p *decreePeer) next(b []byte, room int, set *identity.Notices) []byte {
+	if len(p.owed) == 0 {
+		return p.comparison.next(b, kindDecreeDigest, decreeDigests(set))
+	}
+	end := len(b) + room
+	for b = append(b, kindDecrees); len(p.owed) > 0; p.owed = p.owed[:len(p.owed)-1] {
+		more := p.owed[len(p.owed)-1].Append(b)
+		if len(more) > end {
+			break
+		}
+		b = more
+	}
+	return b
+}
+
+func (p *decreePeer) hear(kind byte, in *wire.Reader, set *identity.Notices) (news []identity.Decree, _ error) {
+	switch {
+	case kind == kindDecreeDigest && !p.heardDigest:
+		p.hearDigest(in, decreeDigests(set))
+	case kind == kindDecreeBuckets && !p.heardBuckets:
+		differs := p.hearBuckets(in, decreeDigests(set))
+		for _, d := range set.Decrees() {
+			if differs(d.Subject) {
+				p.owed = append(p.owed, d)
+			}
+		}
+	case kind == kindDecrees:
+		for in.Len() > 0 {
+			d := identity.ReadDecree(in)
+			if in.Err() != nil {
+				break
+			}
+			if added, err := set.AddDecree(d); err != nil {
+				return news, err
+			} else if added {
+				news = append(news, d)
+			}
+		}
+	}
+	return news, nil
+}
