@@ -20,23 +20,35 @@ import (
 )
 
 func allowCommand() *cobra.Command {
-	var bulletins, none bool
-	cmd := leaf("allow NAME", "Give a name the right to send bulletins, or take it away, and print the notice", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
+	var bulletins, health, none bool
+	cmd := leaf("allow NAME", "Give a name the right to send bulletins or to ask how nodes are, and print the notice", 1, 1, func(_ *cobra.Command, dir string, args []string) error {
 		name, err := identity.ParseName(args[0])
 		if err != nil {
 			return err
-		} else if bulletins == none {
-			return errors.New("give either --bulletins or --none")
+		} else if (bulletins || health) == none {
+			return errors.New("give either --bulletins or --none, or --health for the right to ask how nodes are")
 		}
-		permit, err := folder.Allow(dir, name, bulletins)
-		if err != nil {
-			return err
+		var rights, notices []string
+		if bulletins || none {
+			permit, err := folder.Allow(dir, name, bulletins)
+			if err != nil {
+				return err
+			}
+			rights, notices = append(rights, rightOf(permit)), append(notices, permit.String())
 		}
-		note(`%s, once you give this notice to "voltmesh announce" at any node.`, rightOf(permit))
-		return say("%s", permit)
+		if health || none {
+			if decree, err := folder.AllowHealth(dir, name, health); err != nil {
+				return err
+			} else if decree != (identity.Decree{}) {
+				rights, notices = append(rights, meaningOf(decree, nil)), append(notices, decree.String())
+			}
+		}
+		note(`%s, once you give this notice to "voltmesh announce" at any node.`, strings.Join(rights, ", and "))
+		return say("%s", strings.Join(notices, "-"))
 	})
 	cmd.Flags().BoolVar(&bulletins, "bulletins", false, "it may warn the whole network")
-	cmd.Flags().BoolVar(&none, "none", false, "it may not, and its bulletins end")
+	cmd.Flags().BoolVar(&health, "health", false, `it may ask every node how it is, with "voltmesh health"`)
+	cmd.Flags().BoolVar(&none, "none", false, "it may do neither, and its bulletins end")
 	cmd.ValidArgsFunction = cobra.NoFileCompletions
 	return cmd
 }

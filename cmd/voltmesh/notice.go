@@ -158,6 +158,9 @@ func announceDecrees(n folder.Node, dir string, decrees []identity.Decree) error
 }
 
 func meaningOf(d identity.Decree, set *identity.Notices) string {
+	if d.Kind == identity.HealthDecree {
+		return fmt.Sprintf("%s may %sask how nodes are", d.Subject, either(d.Body == "", "not ", ""))
+	}
 	for _, delegation := range set.Delegations() {
 		if its, _ := d.Delegation(); its != delegation && !d.Withdraws(delegation) {
 			continue
