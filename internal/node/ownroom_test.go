@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,14 +21,53 @@ func (w *towns) fillOutbox(deadline time.Duration) (accepted int) {
 		offer := labelled(nth(accepted), "filler", mail.MaxBody)
 		offer.Deadline = deadline
 		err := w.try("home", offer).Err
-		if busy, ok := errors.AsType[*mail.Busy](err); ok { // it is freeing room, and must be done when it says
-			w.Run(busy.RetryAfter)
+		if wait := makingRoom(err); wait > 0 {
+			w.Run(wait)
 			err = w.try("home", offer).Err
 		}
 		if errors.Is(err, mail.ErrDiskFull) {
 			return accepted
 		} else if err != nil {
 			w.t.Fatal(err)
+		}
+	}
+}
+
+// makingRoom is the wait that a refusal asks for while the node frees space, or 0 after any other answer.
+func makingRoom(err error) time.Duration {
+	if busy, ok := errors.AsType[*mail.Busy](err); ok && strings.Contains(busy.Cause, "freeing the space") {
+		return busy.RetryAfter
+	}
+	return 0
+}
+
+// A client gives up on a full disk, and tries again if the node is busy.
+func TestAFullNodeIsBusyOnlyWhileItFreesRoom(t *testing.T) {
+	t.Parallel()
+	for friends := 1; friends <= 3; friends++ {
+		w := twoTowns(t, uint64(friends), friends, 10_000)
+		w.Disk("home").SetFree(8 << 20)
+		for i := range 40 { // trims must carry these before they free anything
+			w.accept(labelled(nth(1000+i), "lives", mail.MaxBody))
+		}
+		w.fillOutbox(time.Minute)
+		offer := func() error { return w.try("home", labelled("clinic", "after", mail.MaxBody)).Err }
+		for range 20 {
+			if w.Run(time.Second); !errors.Is(offer(), mail.ErrDiskFull) {
+				t.Fatalf("%d friends: a disk that is full of live mail is not called full", friends)
+			}
+		}
+		err := offer()
+		for end := w.Now() + time.Minute; makingRoom(err) == 0; err = offer() {
+			if w.Run(100 * ms); w.Now() > end {
+				t.Fatalf("%d friends: the letters have expired, and no offer was told to try again; the last got %v", friends, err)
+			}
+		}
+		for end := w.Now() + resumption; err != nil; err = offer() {
+			if makingRoom(err) == 0 || w.Now() > end {
+				t.Fatalf("%d friends: a client that tries again gets %v", friends, err)
+			}
+			w.Run(makingRoom(err))
 		}
 	}
 }
