@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -49,7 +48,10 @@ func beginRun(ctx context.Context, c *client.Client, dir, list string, body []by
 	if err := checkReceipt(ctx, c, dir, list, body); err != nil {
 		return r, err
 	}
-	r = listRun{key: rand.Text(), path: path, list: list}
+	r = listRun{path: path, list: list}
+	if r.key, err = firstCall(true, func() (string, error) { return c.NewKey(ctx) }); err != nil {
+		return r, err
+	}
 	if r.save() == nil {
 		return r, nil
 	}

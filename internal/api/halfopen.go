@@ -32,6 +32,11 @@ func (s *server) withPartial(c call) call {
 	}
 }
 
+func (s *server) keyStamp(*http.Request) (any, error) {
+	stamp, err := s.backend.KeyStamp()
+	return client.KeyStamp{Stamp: stamp}, err
+}
+
 // giveUpAdvice ends what is said of friends that a node waits for.
 const giveUpAdvice = `; get each of those any path to the mesh, or for one that is gone for good run ` +
 	`"voltmesh friend give-up NAME", which loses what it alone holds`

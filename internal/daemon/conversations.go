@@ -175,7 +175,7 @@ func (d book) Remove(with, seen string) (kept int, _ error) {
 
 func (d book) draft(offer mail.Offer) conversation.Draft {
 	key := offer.IdempotencyKey
-	offer.IdempotencyKey = cmp.Or(key, rand.Text())
+	offer.IdempotencyKey, offer.NewKey = cmp.Or(key, rand.Text()), key == ""
 	return conversation.Draft{Offer: d.signed(offer), Key: key}
 }
 

@@ -62,7 +62,7 @@ func (d desk) present(now time.Duration) error {
 
 func (d desk) signed(offer mail.Offer) mail.Offer {
 	if offer.FromPerson, offer.Author = d.Name, d.Tray; d.Tray.Personal() && offer.IdempotencyKey == "" {
-		offer.IdempotencyKey = rand.Text()
+		offer.IdempotencyKey, offer.NewKey = rand.Text(), true
 	}
 	return offer
 }

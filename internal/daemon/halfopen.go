@@ -18,3 +18,8 @@ func (d *daemon) HalfOpenEvents() uint64 { return d.halfOpenEvents.Load() }
 func (d *daemon) RenewPerson(name identity.Name) error {
 	return d.change(func(now time.Duration, done func(error)) { d.node.People().Renew(now, string(name), done) })
 }
+
+func (d *daemon) KeyStamp() (stamp string, err error) {
+	err = d.read(func(now time.Duration) error { stamp, err = d.node.KeyStamp(now); return err })
+	return stamp, err
+}

@@ -28,6 +28,7 @@ type Alert struct {
 	ID       string
 	Key      string // alerts with one key have one body, and share their message to a name
 	NewKey   bool   // the node has just made it up, so no earlier alert can have had it
+	GivenKey string // the idempotency key of a request, if Key is only derived from that
 	Body     []byte
 	Urgent   bool
 	Deadline time.Duration

@@ -83,7 +83,7 @@ func TestAnAlertsOwnNameWaitsWhileHalfOpenAndThenExpires(t *testing.T) {
 	w.Kill("h3")
 	w.restart("home", w.Wipe)
 	w.opensHalf("home")
-	w.startAlert(mail.Alert{ID: "a", Key: "a", Body: []byte("a"), Deadline: 10 * time.Second, Names: []identity.Name{"home"}})
+	w.startAlert(mail.Alert{ID: "a", Key: "a", NewKey: true, Body: []byte("a"), Deadline: 10 * time.Second, Names: []identity.Name{"home"}})
 	w.Run(time.Minute)
 	w.Start("h3")
 	w.opens("home")

@@ -30,3 +30,6 @@ func (n *Node) BeforeLoss(now time.Duration, key state.Key) (_ state.Row, found 
 	}
 	return state.Row{}, false
 }
+
+// KeyStamp returns a text that shows an idempotency key to be no older than this call. A half-open node takes only such keys.
+func (n *Node) KeyStamp(now time.Duration) (string, error) { return n.mail.KeyStamp(now) }

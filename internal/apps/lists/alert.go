@@ -29,7 +29,7 @@ func New(offer mail.Offer, names []identity.Name) mail.Alert {
 		return digest(offer.IdempotencyKey, offer.Body, letter.TrailerOf(&fields))
 	}
 	key := keyWith(offer.Fields)
-	return mail.Alert{ID: idOf(key, names), Key: key, KeyWith: keyWith, NewKey: newKey, Fields: offer.Fields, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
+	return mail.Alert{ID: idOf(key, names), Key: key, KeyWith: keyWith, NewKey: newKey, GivenKey: offer.IdempotencyKey, Fields: offer.Fields, Body: offer.Body, Urgent: offer.Urgent, Deadline: offer.Deadline, At: time.Now().UTC(), Names: names}
 }
 
 func idOf(key string, names []identity.Name) string { return client.AlertPrefix + digest(key, names) }

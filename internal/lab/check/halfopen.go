@@ -22,10 +22,9 @@ func (j *judge) waysToDeliver(row int, toAccept bool) [][]need {
 	if toAccept {
 		always = append(always, clearOf(from.full))
 	}
-	// The node cannot tell a key's first try from a repeat, so the destination must be sure to know one.
 	for _, own := range from.losses {
 		if own.To <= j.messages[row].offered && !j.behindOldRow(row, own) {
-			ways = append(ways, slices.Concat(always, j.toOpenHalf(r.From, own.To), []need{clearOf(to.behind), j.knowsItsPast(r.To)}))
+			ways = append(ways, slices.Concat(always, j.toOpenHalf(r.From, own.To), []need{clearOf(to.behind)}))
 		}
 	}
 	for _, own := range to.losses {
@@ -192,24 +191,5 @@ func (j *judge) outrun(row int, by time.Duration) bool {
 			blind := o.unsure && max(spell.From, o.offered) < min(spell.To, o.answered)
 			return other != row && j.s.Traffic[other].To == r.To && o.offered <= by && (o.partial > max(own.To, m.offered) || blind)
 		})
-	})
-}
-
-// startedAgain reports whether an outcome is that of a repeat which a half-open sender took for a new message, as it lacked
-// the first try. A cursor must have been warned.
-func (j *judge) startedAgain(row int, o history.Outcome) bool {
-	told := o.Warned || o.Polled || j.h.Clients.Of(j.s.Traffic[row].From) == scenario.NoCursor
-	known := slices.ContainsFunc(j.lives[j.s.Traffic[row].From].losses, func(own loss) bool {
-		return j.inHand(row, own, o.At) && j.endFollowed(row, own)
-	})
-	return told && !known && o.State != history.Forgotten && j.repeatedHalfOpen(row, o.At, o.At)
-}
-
-// repeatedHalfOpen reports whether a row's sender took a repeat of it while half open, after a loss that came between its first
-// try and a time. The node may have been half open until another, unless that is forever.
-func (j *judge) repeatedHalfOpen(row int, by, until time.Duration) bool {
-	m := &j.messages[row]
-	return slices.ContainsFunc(j.lives[j.s.Traffic[row].From].losses, func(own loss) bool {
-		return m.offered <= own.To && own.To < min(m.partial, by) && (until == forever || until <= own.caughtUp)
 	})
 }

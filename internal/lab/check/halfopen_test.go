@@ -111,25 +111,6 @@ func TestOldMailMayFailOnlyIfHalfOpenMailHasPassedIt(t *testing.T) {
 	}
 }
 
-func TestAnOutcomeMayComeAgainOnlyWithAWarningAndForAKeyThatWasRepeatedHalfOpen(t *testing.T) {
-	for name, c := range map[string]struct {
-		halfOpen, warned bool
-		want             []string
-	}{
-		"both":       {true, true, nil},
-		"no warning": {true, false, []string{"false_status"}},
-		"whole":      {false, true, []string{"false_status"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := drowned(t, 300)
-			l := r.send(10, 2, 0).deliver(11)
-			l.call(100, history.Repeat, history.Accepted, l.id()).state(101, history.Delivered)
-			r.h.FollowUps[0].Partial, r.h.Outcomes[1].Warned = c.halfOpen, c.warned
-			r.expect(t, c.want...)
-		})
-	}
-}
-
 func TestNothingIsExcusedThatARecordInHandWouldAvoid(t *testing.T) {
 	for name, c := range map[string]struct {
 		play func(r run)

@@ -59,7 +59,7 @@ func (m *model) judge(s *state) {
 	for l := range s.offered {
 		x, entries := &s.letters[l], s.twins(l)&taken
 		m.breaks(falseExpired, x.told == expired && entries != 0 && !s.bothForgot(l))
-		m.breaks(cancelUndone, x.withdrawn && taken.has(l))
+		m.breaks(cancelUndone, x.withdrawn && entries != 0 && s.goneOf(s.twins(l)) == 0)
 		if x.told == delivered && s.phase == whole && s.imaged != onImage && entries&s.acked == 0 {
 			there := entries & s.disk.entries
 			m.breaks(deliveredGone, there&^s.disk.closed == 0 && (there != 0 || !s.forgot))
@@ -77,7 +77,7 @@ func (m *model) judgeProgress(s *state) {
 		x, p := &s.letters[l], &s.senders[s.letters[l].from]
 		m.breaks(skipped, m.misses(s, l))
 		if x.where == atHand && x.status.pending() && (!x.outrun || x.cancelled) && p.imaged != onImage {
-			m.breaks(stuckWhole, s.phase == whole && (!p.halfOpen() || !m.with(keys) || !s.forgot))
+			m.breaks(stuckWhole, s.phase == whole)
 			m.breaks(stuckHalfOpen, s.phase != whole && !x.cancelled && m.shouldFlow(s, l))
 		}
 	}

@@ -50,11 +50,10 @@ const (
 	// The half-open sender.
 	freezeOld
 	holdOldest
-	keyNeedsFirstEra
+	keyIsNew
 	raiseNumbers
 	outrunByLater
 	outrunByUnordered
-	strikeTwins
 
 	// Tokens, forwards and people: see grants.go.
 	grantsOffWhileHalfOpen

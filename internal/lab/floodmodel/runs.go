@@ -118,7 +118,7 @@ var runs = []run{
 	needs("abandon-own-boot", abandonOwnBoot, deliveredGone, 2, oneSteady, oneLoss, senderImage),
 	needs("close-abandoned", closeAbandoned, outOfOrder, 2, oneSteady, oneLoss, 0),
 	needs("close-only-old", closeOnlyOld, deliveredGone, 2, oneSteady, oneLoss, senderImage),
-	needs("closed-is-unknown", closedIsUnknown, deliveredGone, 3, oneSteady, bothEnds, keys).openedBy(oneDelivered[:3]...),
+	needs("closed-is-unknown", closedIsUnknown, deliveredGone, 3, oneSteady, bothEnds, keys|senderGaps).openedBy(oneDelivered[:3]...),
 	needs("carry-closed", carryClosed, outOfOrder, 2, oneSteady, faults{losses: 1, trims: 1}, 0),
 
 	needs("half-open-claims-nothing", halfOpenClaimsNothing, outOfOrder, 2, oneSteady, bothEnds, 0),
@@ -130,11 +130,10 @@ var runs = []run{
 
 	needs("freeze-old", freezeOld, cancelUndone, 1, oneSteady, faults{senderLosses: 1, cancels: 1}, 0),
 	needs("hold-oldest", holdOldest, needlessUnknown, 2, oneSteady, faults{senderLosses: 1}, 0),
-	needs("key-needs-first-era", keyNeedsFirstEra, twice, 2, oneSteady, faults{losses: 1, senderLosses: 1, giveUps: 1}, keys),
+	needs("key-is-new", keyIsNew, cancelUndone, 2, oneSteady, faults{senderLosses: 1, cancels: 1}, keys),
 	needs("raise-numbers", raiseNumbers, stuckWhole, 3, oneSteady, faults{senderLosses: 2}, 0),
 	needs("outrun-by-later", outrunByLater, outOfOrder, 2, oneSteady, faults{losses: 1, senderLosses: 1, giveUps: 1}, 0),
 	needs("outrun-by-unordered", outrunByUnordered, outOfOrder, 3, oneSteady, faults{senderLosses: 2}, 0),
-	needs("strike-twins", strikeTwins, twice, 2, oneSteady, bothEnds, keys),
 
 	limit("page-second-loss", outOfOrder, 2, thePage, twoLosses, resumes),
 	{name: "ok/flood-sender-image-drops-nothing", letters: 3, friends: 2, readers: oneSteady, faults: oneLoss, options: senderImage},

@@ -31,12 +31,6 @@ func (m *model) claim(s *state, sender, era uint8) (c claim) {
 	return c
 }
 
-// mayUse reports whether a sender may send to an era. A key's first try may be at its dark friend, and then only a destination
-// that has never lost history is sure to know the repeat.
-func (m *model) mayUse(p *sender, era uint8) bool {
-	return era == 0 || !p.halfOpen() || !m.with(keys) || !m.has(keyNeedsFirstEra)
-}
-
 // inLine returns a sender's letters that later ones wait for.
 func (s *state) inLine(sender uint8) set {
 	return s.inLog(sender).where(func(l uint8) bool {
@@ -55,7 +49,7 @@ func (m *model) request(s *state, l uint8) {
 	if x.where != atHand || !x.status.pending() {
 		return
 	}
-	if era := s.era(); x.status == waiting && m.mayUse(&s.senders[x.from], era) && m.tellsEra(s, x.from, m.claim(s, x.from, era)) {
+	if era := s.era(); x.status == waiting && m.tellsEra(s, x.from, m.claim(s, x.from, era)) {
 		x.answered |= only(era)
 	}
 	switch {
@@ -97,6 +91,9 @@ func (m *model) offerSteps(sender uint8) {
 		})
 	}
 	accept("accepts letter", l, l)
+	if s.senders[sender].halfOpen() && m.has(keyIsNew) { // a key whose first try it lacks has an older stamp
+		return
+	}
 	for first := range s.of(sender).each() {
 		if m.with(keys) && s.letters[first].id == first && s.twins(first)&s.inLog(sender) == 0 {
 			accept("accepts the key of letter %d again, as the next letter", first, first)
@@ -106,7 +103,7 @@ func (m *model) offerSteps(sender uint8) {
 
 func (m *model) leaveSteps(l uint8) {
 	s := m.from
-	x, p, who := &s.letters[l], &s.senders[s.letters[l].from], senderNames[s.letters[l].from]
+	x, who := &s.letters[l], senderNames[s.letters[l].from]
 	if !x.cancelled && s.spent.cancels < m.cancels {
 		m.step(who, "has a cancel or a deadline for letter", l, perhaps, func(s *state) {
 			s.letters[l].cancelled, s.letters[l].withdrawn = true, !x.everLeft
@@ -125,7 +122,7 @@ func (m *model) leaveSteps(l uint8) {
 		case s.terms[era].era != era || !claimed:
 		case x.answered.has(era):
 			m.step(who, leaves[era], l, era == s.era(), func(s *state) { m.leave(s, l, era) })
-		case m.with(couriers) && m.mayUse(p, era):
+		case m.with(couriers):
 			m.step(who, leavesUnasked[era], l, perhaps, func(s *state) { m.leave(s, l, era) })
 		}
 	}
@@ -185,7 +182,6 @@ func (m *model) hearSteps(l uint8) {
 				n.receipt, n.positioned = x.replies.taken, p.release == current
 			}
 			m.judgeOutcome(s, l)
-			m.strike(s, x.from)
 		})
 	}
 	if x.replies.taken != none {
@@ -199,7 +195,6 @@ func (m *model) hearSteps(l uint8) {
 	} else if x.replies.back {
 		m.step(who, "hears that its era never took letter %d, and takes it back", l, now.back, func(s *state) {
 			s.letters[l].status, s.letters[l].post = waiting, post{}
-			m.strike(s, x.from)
 		})
 	}
 	// On an image, a letter of an earlier boot may have had its receipt in the lost branch.

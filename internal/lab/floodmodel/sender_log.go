@@ -86,19 +86,6 @@ func (m *model) senderMerges(s *state, sender uint8) {
 		p.gap = p.gap || p.unordered(t, p.now) && m.has(unorderedIsGap) // it cannot tell which receipt is its latest
 	}
 	p.begin(only(p.now+1)-1, right, false)
-	m.strike(s, sender)
-}
-
-// strike leaves one letter for each key. A twin that has not left goes, if the other has left or is earlier. Its cancel stays.
-func (m *model) strike(s *state, sender uint8) {
-	log := s.inLog(sender)
-	for l := range log.each() {
-		for o := range (s.twins(l) & log &^ only(l)).each() {
-			if y := &s.letters[o]; s.letters[l].status == waiting && y.status != struck && (y.status != waiting || o < l) && m.has(strikeTwins) {
-				s.letters[l].status, y.cancelled = struck, y.cancelled || s.letters[l].cancelled
-			}
-		}
-	}
 }
 
 func (m *model) senderImageSteps() {

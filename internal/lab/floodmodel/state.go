@@ -39,7 +39,6 @@ const (
 	expired
 	unknown
 	abandoned // unknown too, by its sender's choice
-	struck    // its twin stands for it
 )
 
 func (st status) pending() bool { return st == waiting || st == left }

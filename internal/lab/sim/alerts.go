@@ -50,8 +50,11 @@ func (p *play) offerAlert(s *station, index int) {
 func (p *play) callAlert(s *station, a *alert, call history.Call, record func(history.Offer), done func(history.Answer)) {
 	at := p.now(s)
 	request(&s.client, func(done func(mail.AlertState, error)) {
+		var err error
 		if call == history.Cancel {
 			s.process().CancelAlert(s.clock(), a.request.ID, done)
+		} else if a.request.GivenKey, err = s.client.keyOf(a.first); err != nil {
+			done(mail.AlertState{}, err)
 		} else {
 			s.process().StartAlert(s.clock(), a.request, done)
 		}

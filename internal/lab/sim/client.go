@@ -39,7 +39,8 @@ type client struct {
 	page          []string // the ids that a client with no cursor is to acknowledge
 	watched       []watched
 	alerts        []*alert
-	calls         []*call // that await an answer
+	stamps        map[int]string // by row; see keyOf
+	calls         []*call        // that await an answer
 	retrying      bool
 	errors        int // answers that no client should get
 

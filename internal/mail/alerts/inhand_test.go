@@ -10,12 +10,9 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
-func (s *script) HearOld(record maillog.Record) {
-	s.outbox.HearOld(record)
-	s.alerts.HearOld(record)
-}
+func (s *script) HearOld(record maillog.Record) { s.outbox.HearOld(record) }
 
-func TestAHalfOpenNodeDoesNotStartACancelledAlertAgain(t *testing.T) {
+func TestAHalfOpenNodeStartsOnlyAnAlertWhoseKeyIsProvablyNew(t *testing.T) {
 	s := newScript(t)
 	s.absent = true
 	for _, key := range []string{"drill", "water"} {
@@ -30,7 +27,7 @@ func TestAHalfOpenNodeDoesNotStartACancelledAlertAgain(t *testing.T) {
 	if s.Wait(12 * time.Second); !s.Log.HalfOpen() {
 		t.Fatal("it is not half open")
 	}
-	for key, want := range map[string]error{"drill": mail.ErrCatchingUp, "water": nil, "new": nil} {
+	for key, want := range map[string]error{"drill": mail.ErrCatchingUp, "water": mail.ErrCatchingUp, "other": mail.ErrCatchingUp, s.Log.KeyStamp(): nil} {
 		if err := s.startAlert(alertTo(key, 0)); !errors.Is(err, want) {
 			t.Errorf("%s: %v", key, err)
 		}

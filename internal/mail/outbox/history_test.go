@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
-	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/logtest"
 )
@@ -67,53 +66,11 @@ func TestAHalfOpenSenderLetsNoVerdictBeForgottenUnlessTheNameIsCrowded(t *testin
 	}
 }
 
-func TestAHalfOpenSenderNamesAKeyOnlyToANodeInItsFirstEra(t *testing.T) {
-	s := newScript(t)
-	s.drown()
-	s.offerKeyed("a", time.Hour)
-	s.sent("1.0 after 0")
-	s.say(letter.Taken, 1)
-	s.head = letter.Answer{Era: 5}
-	s.Wait(time.Minute)
-	s.offerKeyed("b", time.Second)
-	s.offerKeyed("c", time.Hour)
-	s.Wait(time.Minute)
-	s.sent("")
-	s.waitsFor(mail.ForHistory)
-	s.becomeWhole()
-	s.sent("cancel 2, cancel 2 in era 5, 3.0 after 0 in era 5") // no record has the era
-}
-
 func TestAHalfOpenNodeTakesNoMailFromItself(t *testing.T) {
 	s := newScript(t)
 	s.drown()
 	if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: logtest.Owner, Deadline: time.Hour}); !errors.Is(err, mail.ErrCatchingUp) {
 		t.Error(err)
-	}
-}
-
-func TestACursorIsWarnedOnlyOfWhatMayRepeatAHiddenOutcome(t *testing.T) {
-	for name, c := range map[string]struct {
-		then func(s *script)
-		want error
-	}{
-		"a new key":     {func(s *script) { s.say(letter.Taken, 2) }, nil},
-		"a known key":   {func(s *script) { s.answer(letter.Report{Verdict: letter.Taken}, 2) }, feed.ErrLostPlace},
-		"has no answer": {func(s *script) { s.Wait(time.Minute) }, feed.ErrLostPlace},
-	} {
-		s := newScript(t)
-		s.offerKeyed("a", time.Hour)
-		s.say(letter.Taken, 1)
-		var cursor feed.Cursor
-		if list, err := s.o.Outcomes(&cursor, &feed.Names{}, 10); len(list) != 1 {
-			t.Fatal(err)
-		}
-		s.drownBlindly()
-		s.offerKeyed("a", time.Minute)
-		c.then(s)
-		if list, err := s.o.Outcomes(&cursor, &feed.Names{}, 10); err != c.want || err == nil && len(list) != 1 {
-			t.Errorf("%s: %+v, %v", name, list, err)
-		}
 	}
 }
 
@@ -168,42 +125,4 @@ func TestALetterOfAHalfOpenNodeIsNoOrphanThoughOlderHistoryIsLost(t *testing.T) 
 	if s.Wait(10 * time.Second); s.Log.Era() == 0 || len(s.items()) == 0 || !s.items()[0].Orphan.Since.None() {
 		t.Errorf("in era %d: %+v", s.Log.Era(), s.items()[:min(1, len(s.items()))])
 	}
-}
-
-func TestAKeyThatWasRepeatedWhileHalfOpenHasOneLetter(t *testing.T) {
-	t.Run("the first try was delivered", func(t *testing.T) {
-		s := newScript(t)
-		s.offerKeyed("a", time.Hour)
-		s.say(letter.Taken, 1)
-		s.drownBlindly()
-		s.absent = true
-		s.offerKeyed("a", time.Hour)
-		s.becomeWhole()
-		s.absent = false
-		s.Wait(time.Minute)
-		s.sent("")
-		s.outcomes("1 delivered")
-	})
-	t.Run("only the repeat has left", func(t *testing.T) {
-		s := newScript(t)
-		s.absent = true
-		s.offerKeyed("a", time.Hour)
-		s.drown()
-		s.absent = false
-		s.offerKeyed("a", time.Hour)
-		s.becomeWhole()
-		s.sent("2.0 after 0")
-	})
-	t.Run("the first try was cancelled", func(t *testing.T) {
-		s := newScript(t)
-		s.absent = true
-		s.offerKeyed("a", time.Second)
-		s.Wait(2 * time.Second)
-		s.drownBlindly()
-		s.offerKeyed("a", time.Hour)
-		s.becomeWhole()
-		s.absent = false
-		s.Wait(time.Minute)
-		s.sent("cancel 1")
-	})
 }

@@ -21,7 +21,7 @@ func (o *Outbox) hasHadLapse(m *message, lapsed *feed.Names) bool {
 // that the log has lost.
 func (o *Outbox) mayRepeat(m *message, lapse bool, c *feed.Cursor, lapsed *feed.Names) bool {
 	accepted := o.log.Key(o.placeOf(m))
-	if !c[finals].KnownFrom(o.log, accepted) || o.mayRepeatForAuthor(m, &c[finals]) || o.history.mayRepeat(m, lapse, c) {
+	if !c[finals].KnownFrom(o.log, accepted) || o.mayRepeatForAuthor(m, &c[finals]) {
 		return true
 	}
 	switch {

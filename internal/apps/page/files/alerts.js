@@ -4,7 +4,7 @@
 import { call, callToStop } from "./api.js";
 import { allUnread } from "./book.js";
 import { button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
-import { newKey } from "./drafts.js";
+import { keyStamp, newKey, unstamped } from "./drafts.js";
 import { outbox } from "./outbox.js";
 import { askAgain, countsOf, isOpen, namesByAnswer, parseChoices, ringForHelp, saveTable, tallyOf } from "./tally.js";
 import { bodyOf, describe, previewOf, textOf, timeOf } from "./words.js";
@@ -30,9 +30,10 @@ const fullList = 16;
  * text is news again. It also returns the alerts that earlier tries have started.
  * @param {string} said
  * @param {number} seconds until the deadline
+ * @param {string} stamp
  * @returns {Promise<{ key: string, tries: Alert[] }>}
  */
-async function keyFor(said, seconds) {
+async function keyFor(said, seconds, stamp) {
   /** @type {(key: string, earlier: Alert[]) => { key: string, tries: Alert[] }} */
   const begin = (key, earlier) => {
     const until = Date.now() + 1000 * seconds;
@@ -40,7 +41,7 @@ async function keyFor(said, seconds) {
     return { key, tries: [] };
   };
   const last = JSON.parse(localStorage.getItem("unanswered alert") ?? "{}");
-  if (last.text !== said || Date.now() >= last.until) return begin(newKey(), listed);
+  if (last.text !== said || Date.now() >= last.until) return begin(newKey() + stamp, listed);
   /** @type {{ alerts: Alert[] }} */
   const { alerts } = await call("GET", "alerts");
   const since = alerts.filter(({ id }) => !last.earlier?.includes(id));
@@ -48,7 +49,7 @@ async function keyFor(said, seconds) {
   // The node lists a try only once it is confirmed, and none after it till then. It forgets one only behind a full list.
   const tries = first < 0 && since.length < fullList ? [] : since.slice(Math.max(0, first));
   if (tries.every((alert) => textOf(alert) === said && !alert.cancelled)) return { key: last.key, tries };
-  return begin(`${last.key}-1`, alerts); // not a random one, or a double tap would get two
+  return begin(`${unstamped(last.key)}-1${stamp}`, alerts); // not a random one, or a double tap would get two
 }
 
 function keepForm() {
@@ -268,7 +269,7 @@ onSubmit("alert", async () => {
   if (!form.text.trim()) throw new Error("the alert has no text");
   const body = btoa(Array.from(new TextEncoder().encode(form.text), (byte) => String.fromCharCode(byte)).join(""));
   const question = form.ask.trim() && `&ask=${encodeURIComponent(parseChoices(form.ask).join())}`;
-  const { key, tries } = await keyFor(form.text, Number(form.deadline));
+  const { key, tries } = await keyFor(form.text, Number(form.deadline), await keyStamp());
   /** @type {Alert} */
   const alert = await call("POST", `alerts?deadline=${form.deadline}s&urgent=${form.urgent}${question}`, {
     body: JSON.stringify({ list: form.list, body }),

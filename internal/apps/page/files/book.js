@@ -3,7 +3,7 @@
 /** @import { ConversationPage, Entry } from "../types.js" */
 import { call, sleep } from "./api.js";
 import { warn, warnOfRetry } from "./dom.js";
-import { draftEvents, drafts, noteCursor, replaced, settle, taken } from "./drafts.js";
+import { draftEvents, drafts, noteCursor, replaced, settle, taken, unstamped } from "./drafts.js";
 
 const waitSeconds = 25;
 const hiddenPauseSeconds = 10;
@@ -34,7 +34,7 @@ const sentAgain = new Set();
 /** @param {Entry} entry */
 function enter(entry) {
   if (entry.key) {
-    taken(entry.key);
+    taken(unstamped(entry.key));
     sentAgain.add(replaced(entry.key));
   }
   if (entry.kind === "gap") {

@@ -13,6 +13,8 @@ const lapseSeconds = 3;
 /**
  * @typedef {object} Draft
  * @property {string} key its idempotency key, which sorts by age
+ * @property {string} [stamp] the node's, from just before the first offer; a draft of an earlier release has none and gets none
+ * @property {boolean} [untried] it has never been offered, and has no stamp yet
  * @property {string} [from] the node that it was written for, which alone is offered it
  * @property {string} [after] a cursor from before the first offer, by which the node can tell that no disk has been lost with this draft
  * @property {string} to
@@ -100,6 +102,21 @@ export function cancelDraft(key) {
 
 export const newKey = () => `page-${Date.now()}-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
 
+/**
+ * A node that has lost its disk and waits for a friend takes only keys that hold this, since only those cannot be repeats.
+ * @returns {Promise<string>}
+ */
+export const keyStamp = async () => `~${(await call("GET", "key-stamp")).stamp}`;
+
+/** @param {Draft} draft */
+const stampedKey = ({ key, stamp = "" }) => key.replace(/\/again\/|$/, (rest) => stamp + rest);
+
+/**
+ * Returns the key of the draft that an entry was offered for.
+ * @param {string} key
+ */
+export const unstamped = (key) => key.replace(/~\w+/, "");
+
 /** @param {Draft} draft */
 export const madeAt = ({ key }) => Number(key.split("-")[1]);
 
@@ -121,7 +138,7 @@ export function send(to, text, seconds, urgent, inPlaceOf, fields) {
   if (new Blob([fields?.type ? bytesOf(text) : text]).size > maxBody) throw new Error("the message is too long: the limit is 64 KiB");
   const key = inPlaceOf ? `${newKey()}/again/${inPlaceOf}` : newKey();
   try {
-    save({ key, from: thisNode(), after: latestCursor, to, text, fields, urgent, until: Date.now() + 1000 * seconds });
+    save({ key, from: thisNode(), after: latestCursor, untried: true, to, text, fields, urgent, until: Date.now() + 1000 * seconds });
   } catch (cause) {
     throw new Error("this browser has no room for more unsent messages: wait until some have gone, and send it then", { cause });
   }
@@ -160,13 +177,22 @@ async function offerAll(to) {
 }
 
 /** @param {Draft} draft */
-async function offer({ key, after = "", to, text, fields = {}, urgent, until, cancelling, unentered }) {
+async function stamp({ key }) {
+  const stamp = await keyStamp();
+  const draft = draftOf(key); // another tab may have offered it meanwhile
+  if (draft?.untried) save({ ...draft, stamp, untried: false });
+}
+
+/** @param {Draft} offered */
+async function offer(offered) {
+  const { key, after = "", to, text, fields = {}, urgent, until, cancelling, unentered } = offered;
   const seconds = Math.min(Math.floor((until - Date.now()) / 1000), 7 * 86400);
   if (seconds < 1 && !cancelling) return seconds < -lapseSeconds ? cancelDraft(key) : sleep(1);
   try {
+    if (offered.untried) return await stamp(offered);
     const { couriers, ...ofLetter } = fields;
     const terms = new URLSearchParams([["urgent", String(urgent)], ...Object.entries(ofLetter)]);
-    const options = { body: fields.type ? bytesOf(text) : text, headers: { "Idempotency-Key": key } };
+    const options = { body: fields.type ? bytesOf(text) : text, headers: { "Idempotency-Key": stampedKey(offered) } };
     const path = cancelling
       ? `conversations/${to}/cancel?after=${encodeURIComponent(after)}&`
       : `conversations/${to}?deadline=${seconds}s&`;

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -155,9 +156,6 @@ func (d *driver) play(ctx context.Context) error {
 func (d *driver) send(ctx context.Context, i int) {
 	l := &d.Letters[i]
 	n, key := d.nodes[l.From], ""
-	if l.Keyed {
-		key = "letter-" + strconv.Itoa(i)
-	}
 	terms, offer := "?deadline="+l.Deadline.String(), d.offerAlone
 	if d.Batched {
 		offer = d.offerInBatch
@@ -179,6 +177,9 @@ func (d *driver) send(ctx context.Context, i int) {
 	for _, at := range append([]record.Time{l.At}, l.Repeats...) {
 		for inDoubt := false; d.sleepUntil(ctx, at); at = d.now() + 5*retryAfter {
 			begun := d.now()
+			if l.Keyed && !slices.ContainsFunc(l.Calls, func(c record.Call) bool { return c.Status == http.StatusAccepted || c.Doubtful() }) {
+				key = n.get(ctx, "/v1/key-stamp").Stamp + "letter-" + strconv.Itoa(i)
+			}
 			c := offer(ctx, n, terms, message{l.To, key, d.Body(i)})
 			c.Begun, c.Done = begun, d.now()
 			l.Calls = append(l.Calls, c)

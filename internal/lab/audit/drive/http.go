@@ -46,6 +46,7 @@ type answer struct {
 	Partial     bool
 	Code, Error string
 	Cursor      string
+	Stamp       string
 	Outcomes    []outcome
 	Messages    []struct {
 		outcome

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 
@@ -126,7 +125,7 @@ func (j *judge) follow(f *fate) course {
 			if !j.stateErased(f, last, s.At) {
 				// The sure outcome of the lost branch replaces what the old image could say.
 				old := j.onImage(f.From, s.At, s.At) && j.forgetsOutcomes(f.From) || c.state == "unknown" && j.onImage(f.From, last, last)
-				j.foundIn(f, s.At, cmp.Or(limitIf(old), halfOpenIf(j.isOfRepeat(f, c.state, s))), statesGoForward, "%s went from %s to %s at %s", f, c.state, s.State, at(s.At))
+				j.foundIn(f, s.At, limitIf(old), statesGoForward, "%s went from %s to %s at %s", f, c.state, s.State, at(s.At))
 			}
 			continue
 		}

@@ -89,33 +89,6 @@ func (j *judge) endFollowed(f *fate, l loss) bool {
 	return settled < l.from-readWithin && len(j.inReach(f.From, f.taken, settled+readWithin)) == len(j.friends[f.From])
 }
 
-// startedAgain returns the loss after which, by a time, a half-open sender took a repeat for a new message, as it lacked the
-// earlier tries.
-func (j *judge) startedAgain(f *fate, by record.Time) (after loss, found bool) {
-	for _, l := range j.losses[f.From] {
-		if c, ok := f.firstRepeatAfter(l); ok && c.Partial && c.Begun <= by && !(j.inHand(f, l) && j.endFollowed(f, l)) {
-			after, found = l, true
-		}
-	}
-	return after, found
-}
-
-// firstRepeatAfter returns the first call that was accepted after a loss, if an earlier one may have been before it.
-func (f *fate) firstRepeatAfter(l loss) (_ record.Call, found bool) {
-	i := slices.IndexFunc(f.Calls, func(c record.Call) bool { return c.Begun > l.to && c.Status == http.StatusAccepted })
-	if i < 0 || f.taken > l.to {
-		return record.Call{}, false
-	}
-	return f.Calls[i], true
-}
-
-// isOfRepeat reports whether a state is that of such a repeat, and agrees with the one before. A cursor must have been warned.
-func (j *judge) isOfRepeat(f *fate, before string, s record.State) bool {
-	l, again := j.startedAgain(f, s.At)
-	both := []string{before, s.State}
-	return again && (s.State == before || s.At <= l.opens+readWithin) && (s.Warned || j.forgetsOutcomes(f.From)) && !(slices.Contains(both, "delivered") && slices.Contains(both, "expired"))
-}
-
 // repeatedBehind reports whether a letter was outrun, and by a time a repeat had given it a place behind another.
 func (j *judge) repeatedBehind(f, ahead *fate, by record.Time) bool {
 	return j.outrun(f) && slices.ContainsFunc(f.Calls[1:], func(c record.Call) bool {

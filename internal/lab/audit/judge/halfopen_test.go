@@ -67,11 +67,11 @@ func TestWhatARepeatAtAHalfOpenSenderExcuses(t *testing.T) {
 		check   Check
 		excused bool
 	}{
-		"an outcome again, after a warning": {func(_ script, l letter) { warned(repeated(l.deliver(2)).state(31, "delivered")) }, statesGoForward, true},
+		"an outcome again, after a warning": {func(_ script, l letter) { warned(repeated(l.deliver(2)).state(31, "delivered")) }, statesGoForward, false},
 		"one with no warning":               {func(_ script, l letter) { repeated(l.deliver(2)).state(31, "delivered") }, statesGoForward, false},
 		"one with no repeat":                {func(_ script, l letter) { warned(l.deliver(2).state(31, "delivered")) }, statesGoForward, false},
 		"the opposite outcome":              {func(_ script, l letter) { warned(repeated(l.deliver(2)).state(31, "expired")) }, statesGoForward, false},
-		"pending again":                     {func(_ script, l letter) { repeated(l.deliver(2)).query(31, 200, "pending") }, sentAgrees, true},
+		"pending again":                     {func(_ script, l letter) { repeated(l.deliver(2)).query(31, 200, "pending") }, sentAgrees, false},
 		"pending once the node is whole":    {func(_ script, l letter) { repeated(l.deliver(2)).query(190, 200, "pending") }, sentAgrees, false},
 		"the place of the repeat":           {func(s script, l letter) { outrun(s, 25); repeated(l).deliver(31) }, inOrder, true},
 		"a place after that":                {func(s script, l letter) { outrun(s, 35); repeated(l).deliver(37) }, inOrder, false},

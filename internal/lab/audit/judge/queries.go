@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 
@@ -35,9 +34,7 @@ func (j *judge) checkSaid(f *fate, begun record.Time, said record.State) {
 	_, lost := j.lost(f.From, f.taken, said.At)
 	shown := said.State == "pending" || j.said(f, said.State) != never || said.State == "unconfirmed" && lost || j.stateErased(f, said.At, j.End)
 	if takenBack || !shown || said.To != f.To {
-		l, again := j.startedAgain(f, said.At)
-		ofRepeat := again && begun <= l.opens && !record.Final(said.State) && said.To == f.To
-		j.foundIn(f, j.End, cmp.Or(limitIf(j.onImage(f.From, begun, said.At)), halfOpenIf(ofRepeat)), sentAgrees, "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
+		j.foundIn(f, j.End, limitIf(j.onImage(f.From, begun, said.At)), sentAgrees, "%s was %s at %s, which its outcomes contradict or leave out", f, said.State, at(said.At))
 	}
 }
 

@@ -25,7 +25,10 @@ need(clinic.call(f"/v1/sent/{id}/cancel", b"")[1].get("reason") == "unconfirmed"
 town.drown()
 repeat = clinic.call("/v1/send/home?deadline=1h", b"evacuate", "order-41")[0]
 home.start()
-deliver(clinic, home, b"a new text")
+newer = offer(clinic, home, b"a new text", more="")
+flowed = until(40, lambda: clinic.state(newer) == "delivered")
+need(bool(flowed) or CASE == "dark", "new mail flows, unless the node must take the first message for pending")
 town.become_whole()
+need(until(40, lambda: clinic.state(newer) == "delivered"), "the new text is delivered")
 need(until(60, lambda: clinic.state(id) in ("delivered", "failed expired")), "the message is settled")
 verdict(b"evacuate" not in home.inbox(), f"the repeat got {repeat}; the message is {clinic.state(id)}, and the home has {home.inbox()}")
