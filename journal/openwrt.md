@@ -53,6 +53,20 @@ The fixes after 0c78beb7 and the state store took the MIPS program from 16.97 to
 
 Deleting `annex` and the applications' own files should give some back.
 
+## Room for more
+
+At 3c102458 the MIPS program took 6,586,000 bytes of flash: code 3.73 MB, Go's tables of functions 1.77, and data 1.08. No method is kept for reflection's sake.
+
+| Option | Flash, each by itself | Verdict |
+|---|---|---|
+| One copy of each sort (`internal/sorts`) | -147 kB | Taken. Package `sort` has the same algorithms, so ties fall as before and no seed moves. |
+| Blank the tables of line numbers (`packaging/droplines`) | -440 kB | Taken, for MIPS only. A crash names functions and offsets, as `?:0 +0x1c`. For the line, build that commit without the step, and give the address to `go tool addr2line`. |
+| `-d=variablemakethreshold=0` | -34 kB | In reserve. It moves small slices to the heap. |
+| `-d=noopendefer` | -6 kB | Too little. |
+| No bounds checks | -161 kB | Refused: the node parses what strangers send. |
+| Inline only tiny functions (budgets of 10, 20 and 35) | +247, +370 and +572 kB | A wrong guess. |
+| Hash more names of shapes | +14 kB | Hashes don't compress. |
+
 ## A package for apk
 
 OpenWrt 25.12 has apk-tools 3 in place of opkg, and refuses an `.ipk`. So a router lost its node at that firmware upgrade.

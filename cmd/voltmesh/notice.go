@@ -14,6 +14,7 @@ import (
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 func revokeCommand() *cobra.Command {
@@ -66,7 +67,7 @@ func announceCommand() *cobra.Command {
 		if len(all.Decrees) > 0 {
 			err = errors.Join(err, announceDecrees(n, dir, all.Decrees))
 		}
-		slices.SortFunc(all.Permits, func(a, b identity.Permit) int { return cmp.Compare(a.Serial, b.Serial) })
+		sorts.By(all.Permits, func(a, b identity.Permit) int { return cmp.Compare(a.Serial, b.Serial) })
 		for _, permit := range all.Permits {
 			err = errors.Join(err, announcePermit(dir, permit))
 		}

@@ -16,6 +16,7 @@ import (
 	"harborline.example/voltmesh/internal/host/udp"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A friend's host name is looked up at the start, when its link goes down, and then at this pace until the link is up.
@@ -178,7 +179,7 @@ func (q question) resolve(ctx context.Context, usable func(netip.Addr) bool) (ad
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("%s has no address of the kind (IPv4 or IPv6) that this node listens on", host)
 	}
-	slices.SortFunc(addresses, netip.AddrPort.Compare)
+	sorts.By(addresses, netip.AddrPort.Compare)
 	return slices.Compact(addresses), nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A Found is one line of a text that may have many.
@@ -51,7 +53,7 @@ func ParseAll[T fmt.Stringer](text string, parse func(string) (T, error)) (all [
 			all = append(all, Found[T]{Line: i + 1, Err: errHeadless})
 		}
 	}
-	slices.SortStableFunc(all, func(a, b Found[T]) int { return a.Line - b.Line })
+	sorts.Stable(all, func(a, b Found[T]) int { return a.Line - b.Line })
 	return all
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -150,7 +151,7 @@ func (s *Notices) Moves() int { return s.moves }
 // worthKeeping leaves the one or two of the highest rank, and then the latest of those that the highest may precede, or else of all.
 func worthKeeping(list []Notice) []Notice {
 	byDate := func(a, b Notice) int { return cmp.Compare(a.Date.Micros, b.Date.Micros) }
-	slices.SortStableFunc(list, func(a, b Notice) int {
+	sorts.Stable(list, func(a, b Notice) int {
 		return cmp.Or(cmp.Compare(b.rank(), a.rank()), bytes.Compare(a.Signature[:], b.Signature[:]), byDate(b, a))
 	})
 	kept := []Notice{list[0]}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -103,7 +104,7 @@ func Withdraw(authority Keys, d Delegation, kept []Certificate, salt uint64) (pa
 	for i, c := range kept {
 		prints[i] = fingerprintOf(salt, c)
 	}
-	slices.SortFunc(prints, func(a, b fingerprint) int { return bytes.Compare(a[:], b[:]) })
+	sorts.By(prints, func(a, b fingerprint) int { return bytes.Compare(a[:], b[:]) })
 	for first := uint64(0); len(prints) > 0 || parts == nil; {
 		count, last := min(len(prints), keptInPart), uint64(math.MaxUint64)
 		if count < len(prints) {

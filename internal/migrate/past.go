@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/migrate/format1"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -183,7 +184,7 @@ func (p *Past) findLate() {
 
 // sortOnce puts items in their order. One that is in the log twice stays in its first round.
 func sortOnce[I listed](items []I, same func(a, b I) bool, dropped func(I)) []I {
-	slices.SortStableFunc(items, func(a, b I) int { return cmp.Or(a.place().at.Compare(b.place().at), a.place().compare(b.place())) })
+	sorts.Stable(items, func(a, b I) int { return cmp.Or(a.place().at.Compare(b.place().at), a.place().compare(b.place())) })
 	once := items[:0]
 	for _, item := range items {
 		if n := len(once) - 1; n >= 0 && once[n].place().at == item.place().at && (once[n].place() == item.place() || same(once[n], item)) {
@@ -192,7 +193,7 @@ func sortOnce[I listed](items []I, same func(a, b I) bool, dropped func(I)) []I 
 			once = append(once, item)
 		}
 	}
-	slices.SortFunc(once, func(a, b I) int { return a.place().compare(b.place()) })
+	sorts.By(once, func(a, b I) int { return a.place().compare(b.place()) })
 	return once
 }
 

@@ -2,10 +2,10 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A Share is the part of the mail for some name that would leave by one friend.
@@ -29,6 +29,6 @@ func (n *Node) Split(now time.Duration, to identity.Name) (split []Share) {
 			split = append(split, Share{n.relay.Links.At(slot).Friend.Name, share})
 		}
 	}
-	slices.SortStableFunc(split, func(a, b Share) int { return cmp.Compare(b.Share, a.Share) })
+	sorts.Stable(split, func(a, b Share) int { return cmp.Compare(b.Share, a.Share) })
 	return split
 }

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A half-open store has only the rows that were written since its node's loss. Any older row may have been changed or
@@ -55,7 +56,7 @@ func (s *Store) Dormant(prefix Key) (rows []Row) {
 			}
 		}
 	}
-	slices.SortStableFunc(rows, func(a, b Row) int { return strings.Compare(a.Name, b.Name) })
+	sorts.Stable(rows, func(a, b Row) int { return strings.Compare(a.Name, b.Name) })
 	return slices.CompactFunc(rows, func(a, b Row) bool { return a.Name == b.Name })
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/state"
 )
 
@@ -97,7 +98,7 @@ func (r *Register) number(date time.Time) {
 		}
 		return r.origins[pass]
 	}
-	slices.SortFunc(labels, func(a, b access.Pass) int { return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(a, b)) })
+	sorts.By(labels, func(a, b access.Pass) int { return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(a, b)) })
 	seconds := date.Unix() - time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	for _, pass := range labels {
 		e := r.entries[pass]

@@ -7,12 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // oldDir is the folder in which format 2 kept a file for each alert.
@@ -46,7 +46,7 @@ func ReadOld(dataDir string) (files []OldFile) {
 		}
 		files = append(files, file)
 	}
-	slices.SortFunc(files, func(a, b OldFile) int { return a.At.Compare(b.At) })
+	sorts.By(files, func(a, b OldFile) int { return a.At.Compare(b.At) })
 	return files
 }
 

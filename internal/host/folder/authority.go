@@ -8,9 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // An authority's folder holds its key, the network's name, and each certificate that it has issued. A certificate is
@@ -177,7 +177,7 @@ func issued(dir string) (members []identity.Membership, _ error) {
 		}
 		members = append(members, m)
 	}
-	slices.SortFunc(members, func(a, b identity.Membership) int { return cmp.Compare(a.Certificate.Name, b.Certificate.Name) })
+	sorts.By(members, func(a, b identity.Membership) int { return cmp.Compare(a.Certificate.Name, b.Certificate.Name) })
 	return members, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"harborline.example/voltmesh/internal/host/serial"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // Init makes a node's folder and returns its request. An empty address means the default.
@@ -173,7 +174,7 @@ func mergeAddresses(old, given string) string {
 		}
 	}
 	kept, order := strings.Fields(fit), strings.Fields(old+" "+given)
-	slices.SortFunc(kept, func(a, b string) int { return slices.Index(order, a) - slices.Index(order, b) })
+	sorts.By(kept, func(a, b string) int { return slices.Index(order, a) - slices.Index(order, b) })
 	return strings.Join(kept, " ")
 }
 

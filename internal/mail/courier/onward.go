@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -59,7 +60,7 @@ func (s *shelf) recall(now time.Duration, pouch *kept, write bool) {
 func (s *shelf) followSettings(now time.Duration) {
 	if !slices.Equal(s.named, s.Named) {
 		s.named = s.Named
-		for _, k := range slices.SortedFunc(maps.Values(s.parcels), s.byAge) {
+		for _, k := range sorts.Sorted(maps.Values(s.parcels), s.byAge) {
 			if s.noteHanded(k) && !s.log.Failing() && s.log.Room(maillog.Small, 0) {
 				k.record = s.log.Append(now, k.encode()).Mark
 			}

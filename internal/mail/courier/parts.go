@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mail/outbox"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A courier that will not or may not have a whole pouch is offered a part: a pouch of its own, with only the first letters.
@@ -20,7 +21,7 @@ const maxParts = 2 * maxPouch
 
 // fitting returns the number up to which a plan's letters fit in so many bytes, if each takes that much more than its content.
 func fitting(enclosed []letter.Enclosed, room, each int) (upTo mark.Mark) {
-	for _, e := range slices.SortedFunc(slices.Values(enclosed), func(a, b letter.Enclosed) int { return a.Number.Compare(b.Number.Mark) }) {
+	for _, e := range sorts.Sorted(slices.Values(enclosed), func(a, b letter.Enclosed) int { return a.Number.Compare(b.Number.Mark) }) {
 		if room -= e.Size + each; room < 0 {
 			break
 		}

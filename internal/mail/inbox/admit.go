@@ -3,7 +3,6 @@ package inbox
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -12,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A half-open node lacks its earlier entries, and new mail must not pass one that is unread. So it hears only senders whose
@@ -97,7 +97,7 @@ func (in *Inbox) HeldUp(now time.Duration) (list []mail.HeldUp) {
 	for name, h := range a.heldUp {
 		list = append(list, mail.HeldUp{From: name, Waited: now - h.since, Cause: causes[h.reason]})
 	}
-	slices.SortFunc(list, func(a, b mail.HeldUp) int {
+	sorts.By(list, func(a, b mail.HeldUp) int {
 		return cmp.Or(cmp.Compare(b.Waited, a.Waited), cmp.Compare(a.From, b.From))
 	})
 	return list

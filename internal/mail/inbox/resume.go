@@ -8,6 +8,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (in *Inbox) HearOld(r maillog.Record) {
 // within returns those of a run, in order.
 func (o *oldEntries) within(run mark.Run) []oldEntry {
 	if !o.sorted {
-		slices.SortFunc(o.list, func(a, b oldEntry) int { return mark.ByBoot(a.mark, b.mark) })
+		sorts.By(o.list, func(a, b oldEntry) int { return mark.ByBoot(a.mark, b.mark) })
 		o.list, o.sorted = slices.CompactFunc(o.list, func(a, b oldEntry) bool { return a.mark == b.mark }), true
 	}
 	search := func(m mark.Mark) int {

@@ -2,9 +2,9 @@ package keeper
 
 import (
 	"math"
-	"slices"
 
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // Format is that of the logs which this program writes. An owner names it in each question, and its shelf remembers it.
@@ -20,6 +20,6 @@ func (s *shelf) tooNew() bool { return s.session.format < s.label.format }
 func (l *label) withPhantom(held []Holding) []Holding {
 	m := mark.Mark{Term: l.Term, Place: l.Highest.Place + 1, Boot: math.MaxUint32 - 1} // real boots are odd
 	held = append(held, Holding{Run: mark.Run{Mark: m, Last: m.Place}})
-	slices.SortFunc(held, func(a, b Holding) int { return mark.ByBoot(a.Mark, b.Mark) })
+	sorts.By(held, func(a, b Holding) int { return mark.ByBoot(a.Mark, b.Mark) })
 	return held
 }

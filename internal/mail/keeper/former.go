@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func (s *shelf) watch(now time.Duration) (next time.Duration) {
 // limitFormer ends the time of those that have been kept longest, if there are too many.
 func (k *Keeper) limitFormer() {
 	former := slices.DeleteFunc(slices.Clone(k.shelves), func(s *shelf) bool { return !s.removed || k.expired(s) })
-	slices.SortStableFunc(former, func(a, b *shelf) int { return cmp.Compare(a.label.unlisted, b.label.unlisted) })
+	sorts.Stable(former, func(a, b *shelf) int { return cmp.Compare(a.label.unlisted, b.label.unlisted) })
 	for _, s := range former[min(len(former), max(0, mostShelves-k.friends)):] {
 		s.label.unlisted = watches
 	}

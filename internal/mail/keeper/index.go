@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -152,7 +153,7 @@ func (x *index) oldest(l *label, first held) held {
 // front lists the first records in the log's order: those that it takes to reach so many bytes, and the next.
 func (x *index) front(bytes int64) (list []held) {
 	cut := func() {
-		slices.SortFunc(list, func(a, b held) int { return cmp.Compare(a.index, b.index) })
+		sorts.By(list, func(a, b held) int { return cmp.Compare(a.index, b.index) })
 		n := 0
 		for left := bytes; n < len(list) && left > 0; n++ {
 			left -= int64(list[n].size)
@@ -180,6 +181,6 @@ func (x *index) holdings() (list []Holding) {
 			latest[boot], list = len(list), append(list, Holding{h.Run, h.size})
 		}
 	}
-	slices.SortFunc(list, func(a, b Holding) int { return mark.ByBoot(a.Mark, b.Mark) })
+	sorts.By(list, func(a, b Holding) int { return mark.ByBoot(a.Mark, b.Mark) })
 	return list
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A write that hangs or has failed may yet reach the disk. So a catch-up is offered its batches from memory, and rules on
@@ -41,7 +42,7 @@ func (s *shelf) unsyncedHoldings() (list []Holding) {
 	for run, record := range s.unsynced {
 		list = append(list, Holding{run, len(record)})
 	}
-	slices.SortFunc(list, func(a, b Holding) int { return mark.ByBoot(a.Mark, b.Mark) })
+	sorts.By(list, func(a, b Holding) int { return mark.ByBoot(a.Mark, b.Mark) })
 	return slices.Compact(list)
 }
 

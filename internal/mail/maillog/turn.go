@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // The disk drops only its first records. A catch-up writes batches as friends send them, so a late one may lie in front of many
@@ -20,7 +21,7 @@ func (t *trimmer) turn() bool {
 	}
 	oldest := t.row.Batches[0]
 	ahead := slices.DeleteFunc(slices.Clone(t.row.Batches), func(b *batch.Batch) bool { return b.Index == 0 || b.Index >= oldest.Index })
-	slices.SortFunc(ahead, func(a, b *batch.Batch) int { return cmp.Compare(a.Index, b.Index) })
+	sorts.By(ahead, func(a, b *batch.Batch) int { return cmp.Compare(a.Index, b.Index) })
 	if len(ahead) == 0 || oldest.Index-ahead[0].Index < uint64(len(ahead)+leastStranded) {
 		return false
 	}

@@ -1,12 +1,12 @@
 package outbox
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A destination whose friends can keep nothing of a letter gives a receipt for it. That is stored with the letter's era,
@@ -101,7 +101,7 @@ func (q *queue) reopenUncopied(now time.Duration) {
 			startOver(m)
 		}
 	}
-	slices.SortFunc(letters, func(a, b *message) int { return a.number.Compare(b.number) })
+	sorts.By(letters, func(a, b *message) int { return a.number.Compare(b.number) })
 	for _, m := range letters {
 		m.chain.remove(m)
 		q.open.push(m)

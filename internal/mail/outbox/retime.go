@@ -3,16 +3,16 @@ package outbox
 import (
 	"cmp"
 	"maps"
-	"slices"
 
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // Retime moves the ages and deadlines of letters, before Open or after. One with a shared body is as old as its origin.
 func (d Door) Retime(r maillog.Retiming, origin func(BodyID, mark.Mark) mark.Mark) {
 	o := d.o
-	for _, m := range slices.SortedFunc(maps.Values(o.byNumber), byNumber) {
+	for _, m := range sorts.Sorted(maps.Values(o.byNumber), byNumber) {
 		if m.to == nil || m.unsettled == nil || !o.log.Retimes(r, origin(m.shared, o.placeOf(m)), m.home) {
 			continue
 		}

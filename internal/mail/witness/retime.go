@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (c *Clocks) edges(n *note) (edges []mark.Mark) {
 			others, marks = append(others, r), append(append(marks, r.Of), r.Edges...)
 		}
 	}
-	slices.SortFunc(marks, mark.Mark.Compare)
+	sorts.By(marks, mark.Mark.Compare)
 	for _, m := range slices.Backward(marks) {
 		spared := slices.ContainsFunc(others, func(r maillog.Retiming) bool { return c.log.Retimes(r, m, maillog.Home{}) })
 		if m.Less(n.mark) && spared != (len(edges)%2 == 1) {

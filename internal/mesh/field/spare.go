@@ -3,8 +3,9 @@ package field
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"time"
+
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A very thin link is only a spare while faster ones join its two ends. It may still be the shorter way to an exit. If it drew
@@ -39,7 +40,7 @@ func (t *Table) screen(r uint16, slot int, a advert) advert {
 // reviewSpares puts those into the circuit that are needed now, and takes out those that no longer are.
 func (t *Table) reviewSpares(now time.Duration) {
 	byID := func(a, b offer) int { return cmp.Or(cmp.Compare(a.id, b.id), a.slot-b.slot) }
-	for _, o := range slices.SortedFunc(maps.Keys(t.gate.spares), byID) {
+	for _, o := range sorts.Sorted(maps.Keys(t.gate.spares), byID) {
 		if r, ok := t.find(o.id); ok && t.gate.spares[o].idle != t.isSpare(r, t.gate.spares[o].label) {
 			t.hear(now, o.slot, t.gate.spares[o].advert)
 		}

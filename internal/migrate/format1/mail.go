@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -105,7 +106,7 @@ type Outcome struct {
 }
 
 func positions[V any](m map[Position]V) []Position {
-	return slices.SortedFunc(maps.Keys(m), Position.Compare)
+	return sorts.Sorted(maps.Keys(m), Position.Compare)
 }
 
 // Mail works out the state of the node with that name, at that time of day. It may be called once.
@@ -150,9 +151,9 @@ func (f *Facts) inbox(m *Mail) {
 	byMessage := func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), a.ID.Compare(b.ID.Position), slices.Compare(a.ID.Tag[:], b.ID.Tag[:]))
 	}
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(byMessage(a, b), a.At.Compare(b.At)) })
+	sorts.By(entries, func(a, b Entry) int { return cmp.Or(byMessage(a, b), a.At.Compare(b.At)) })
 	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return byMessage(a, b) == 0 })
-	slices.SortFunc(entries, func(a, b Entry) int { return a.At.Compare(b.At) })
+	sorts.By(entries, func(a, b Entry) int { return a.At.Compare(b.At) })
 	f.entries, m.Entries = nil, entries[:0]
 	for _, e := range entries {
 		at := e.At
@@ -170,7 +171,7 @@ func (f *Facts) inbox(m *Mail) {
 			m.Shown = append(m.Shown, s)
 		}
 	}
-	slices.SortFunc(m.Shown, func(a, b Shown) int {
+	sorts.By(m.Shown, func(a, b Shown) int {
 		return cmp.Or(f.order[a].Compare(f.order[b]), cmp.Compare(a.From, b.From), slices.Compare(a.Tag[:], b.Tag[:]))
 	})
 }
@@ -234,7 +235,7 @@ func (f *Facts) outcomes(m *Mail, speaks func(ID, Position) bool) {
 	for _, e := range f.events {
 		list, last[e.ID] = append(list, e), 0
 	}
-	slices.SortFunc(list, func(a, b Outcome) int { return cmp.Or(a.At.Compare(b.At), a.letter.Compare(b.letter)) })
+	sorts.By(list, func(a, b Outcome) int { return cmp.Or(a.At.Compare(b.At), a.letter.Compare(b.letter)) })
 	m.Outcomes = slices.DeleteFunc(list, func(e Outcome) bool { return !speaks(e.ID, e.letter) })
 	for _, e := range m.Outcomes {
 		if _, several := last[e.ID]; several {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func (list spans) has(n uint64) bool {
 
 func (list spans) with(other spans) (joined spans) {
 	all := slices.Concat(list, other)
-	slices.SortFunc(all, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	sorts.By(all, func(a, b span) int { return cmp.Compare(a.from, b.from) })
 	for _, s := range all {
 		if last := len(joined) - 1; last >= 0 && s.from <= joined[last].to {
 			joined[last].to = max(joined[last].to, s.to)

@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // sources name a book's two files in the tables.
@@ -150,7 +151,7 @@ func (b *book) sortedNotes() (lists [2][]noted) {
 		return 0
 	}
 	for _, list := range lists {
-		slices.SortStableFunc(list, func(m, n noted) int {
+		sorts.Stable(list, func(m, n noted) int {
 			return cmp.Or(slices.Compare(m.turn[:], n.turn[:]), cmp.Compare(rank(m), rank(n)))
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (ps *Passages) Add(d *post.Datagram, piece []byte, at int) {
 
 // Relayed takes the passages in the last so many bytes of the record that was just appended to a batch. They must not overlap.
 func (c *Copier) Relayed(home batch.Home, bytes int, passages Passages) {
-	slices.SortFunc(passages.list, func(a, b passage) int { return a.patch.At - b.patch.At })
+	sorts.By(passages.list, func(a, b passage) int { return a.patch.At - b.patch.At })
 	for _, p := range passages.list {
 		p.place, p.patch.At = home.Batch.Place, p.patch.At+len(home.Batch.Body)-bytes
 		c.passages = append(c.passages, p)

@@ -11,6 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/stream"
 	"harborline.example/voltmesh/internal/mesh/post"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // No record is Safe before all earlier ones are, so a batch that takes a minute to copy stops all of a node's mail for that
@@ -221,7 +222,7 @@ func (c *Copier) finishShare(now time.Duration, f *friend, r *request) {
 		r.Patches = append(r.Patches, keeper.Patch{At: b.Rare().Staged.From + at, Size: len(piece), Pad: c.friends.secrets.stagedPad(sh.salt, at, piece)})
 		r.spared += len(piece) - keeper.PatchSize
 	}
-	slices.SortFunc(r.Patches, func(a, b keeper.Patch) int { return a.At - b.At })
+	sorts.By(r.Patches, func(a, b keeper.Patch) int { return a.At - b.At })
 	lacks := func(g *friend) bool {
 		return g.up && g != f && (b.Holders|b.Sent)&g.bit == 0 && g.shareOf(sh.Stage) < 0
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // A batch is quiet if it has no verdict, as is so of what a node accepts during an outage. A catch-up that misses only such
@@ -32,7 +33,7 @@ func (e *Evidence) chooseEra(c *Choice, quiet bool) {
 
 // missesOnly reports whether those runs fill every hole, and lead to each Safe mark.
 func (h *history) missesOnly(runs mark.Set, s floors, safe []mark.Mark) bool {
-	holes := slices.Compact(slices.SortedFunc(maps.Values(h.hole), mark.Mark.Compare))
+	holes := slices.Compact(sorts.Sorted(maps.Values(h.hole), mark.Mark.Compare))
 	for _, m := range append(holes, safe...) {
 		for m.Term == h.term.ID && m.Place > 0 && !h.marks.Has(m) && !h.replaced(s, m) {
 			i := slices.IndexFunc(runs, func(run mark.Run) bool { return run.Has(m) })

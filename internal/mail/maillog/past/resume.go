@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // Unbroken returns the marks that follow a reader's position from before the loss, up to the first that is missing or that
@@ -56,7 +57,7 @@ func (e *Evidence) wasLast(present *Term, id mark.Term, named []mark.Term) bool 
 // forked reports whether two boots are known to have written at one place of a term.
 func (e *Evidence) forked(in mark.Term) bool {
 	runs := slices.DeleteFunc(slices.Clone(e.Found.Marks), func(run mark.Run) bool { return run.Term != in || keeper.IsParcel(run.Mark) })
-	slices.SortFunc(runs, func(a, b mark.Run) int { return a.Compare(b.Mark) })
+	sorts.By(runs, func(a, b mark.Run) int { return a.Compare(b.Mark) })
 	for i := 1; i < len(runs); i++ {
 		if runs[i].Place <= runs[i-1].Last {
 			return true

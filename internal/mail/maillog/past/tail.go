@@ -7,6 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 )
 
 // This file has a catch-up's part in what horizon.go describes.
@@ -267,7 +268,7 @@ func (e *Evidence) widen(c *Choice) {
 			seen.vague = max(seen.vague, m.Place)
 		}
 	}
-	if oldest := slices.SortedFunc(slices.Values(t.boots), func(a, b mark.Run) int { return a.End().Compare(b.End()) }); len(oldest) > mostBoots {
+	if oldest := sorts.Sorted(slices.Values(t.boots), func(a, b mark.Run) int { return a.End().Compare(b.End()) }); len(oldest) > mostBoots {
 		for _, run := range oldest[:len(oldest)-mostBoots] {
 			end := t.see(run.End())
 			end.vague, t.boots = max(end.vague, run.Last), slices.DeleteFunc(t.boots, func(r mark.Run) bool { return r == run })
