@@ -159,6 +159,9 @@ func announceDecrees(n folder.Node, dir string, decrees []identity.Decree) error
 }
 
 func meaningOf(d identity.Decree, set *identity.Notices) string {
+	if d.Kind == identity.RoleDecree {
+		return meaningOfRole(d)
+	}
 	if d.Kind == identity.HealthDecree {
 		return fmt.Sprintf("%s may %sask how nodes are", d.Subject, either(d.Body == "", "not ", ""))
 	}

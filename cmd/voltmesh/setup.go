@@ -23,7 +23,7 @@ func networkCommands() *cobra.Command {
 		}
 		return err
 	})
-	return group("network", "Act as a network's authority", create, enrollCommand(), revokeCommand(), allowCommand(), delegateCommand(), undelegateCommand(), rosterCommand())
+	return group("network", "Act as a network's authority", create, enrollCommand(), revokeCommand(), allowCommand(), roleCommand(), delegateCommand(), undelegateCommand(), rosterCommand())
 }
 
 // askForFriends has a running node write its friends back into settings that have been made anew.

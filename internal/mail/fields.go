@@ -26,6 +26,8 @@ type Fields struct {
 	Type       string   // the media type of the body
 	ReplyTo    string   // the id of the message that it answers
 	Ask        []string // the choices for an answer
+	// Role is the name that the sender wrote to, if that was a role. An offer has none.
+	Role identity.Name
 }
 
 // Size is the sum of their lengths.

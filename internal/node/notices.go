@@ -94,6 +94,9 @@ func (n *Node) obeyDecrees(now time.Duration, news []identity.Decree) {
 		if n.noticeKeeper != nil {
 			n.noticeKeeper.Decreed(d)
 		}
+		if d.Kind == identity.RoleDecree && n.mail != nil {
+			n.mail.Reachable(now, identity.Name(d.Subject))
+		}
 	}
 	if notices := n.self.Notices; slices.ContainsFunc(notices.Delegations(), notices.Withdrawn) &&
 		slices.ContainsFunc(news, func(d identity.Decree) bool {

@@ -44,7 +44,7 @@ type batch struct {
 func (b *Book) entryOf(m *mail.Message) client.Entry {
 	return client.Entry{
 		Kind: client.EntryReceived, ID: m.ID, With: mail.Address(m.FromPerson, m.From), Body: m.Body, At: b.shelf.Date().Add(-m.Age).UTC().Truncate(time.Second), Urgent: m.Urgent,
-		DelayS: int(m.Delay.Seconds()), AgeIs: client.Accuracy(m.AgeIs.String()), Recovered: m.Recovered, Type: m.Type, ReplyTo: m.ReplyTo, Ask: m.Ask, Person: m.Person,
+		DelayS: int(m.Delay.Seconds()), AgeIs: client.Accuracy(m.AgeIs.String()), Recovered: m.Recovered, Type: m.Type, ReplyTo: m.ReplyTo, Ask: m.Ask, Person: m.Person, Role: string(m.Role),
 	}
 }
 

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
@@ -60,8 +61,8 @@ func (i Item) title() string {
 	} else if i.Urgent {
 		what = "Urgent message"
 	}
-	if i.Person != "" {
-		what += " for " + i.Person
+	if whom := cmp.Or(i.Person, i.Role); whom != "" {
+		what += " for " + whom
 	}
 	if i.FromPerson != "" {
 		from = i.FromPerson + "@" + from

@@ -21,6 +21,8 @@ export interface Entry {
   state?: "delivered" | "failed";
   reason?: "expired" | "unconfirmed" | "unknown";
   no_such_person?: boolean;
+  served_by?: string;
+  role?: string;
 }
 
 export interface ConversationPage {

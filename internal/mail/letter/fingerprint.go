@@ -15,7 +15,7 @@ var NoRepeat = Fingerprint{1}
 // FingerprintOf is none for a letter with no hash of a key. Nor has a question one: new keys have none of the answers
 // to the first try, and cannot count any that come, so theirs must be asked again.
 func FingerprintOf(body []byte, t Trailer) Fingerprint {
-	if t = t.Unmarked(); !t.HasKey() || len(t.Fields().Ask) > 0 {
+	if t = t.Unmarked().withoutRole(); !t.HasKey() || len(t.Fields().Ask) > 0 {
 		return Fingerprint{}
 	}
 	hash := sha256.New()

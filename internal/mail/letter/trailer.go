@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -31,6 +32,7 @@ const (
 	kindReplyTo
 	kindChoice
 	kindPostmark
+	kindRole // it comes first, as such a letter is for no person
 
 	kindKeyHash = 0x7f // see [Trailer.WithKey]
 )
@@ -62,6 +64,22 @@ func (t Trailer) WithKey(o *mail.Offer) Trailer {
 	key, named := strings.CutSuffix(o.IdempotencyKey, " "+string(o.To))
 	sum := sha256.Sum256(wire.AppendBool([]byte(key), named))
 	return t + Trailer(wire.AppendBytes([]byte{kindKeyHash}, sum[:8]))
+}
+
+// WithRole names the role that a letter was offered to, if any. That is no part of its tag or its fingerprint.
+func (t Trailer) WithRole(role identity.Name) Trailer {
+	if role == "" {
+		return t
+	}
+	return Trailer(wire.AppendBytes([]byte{kindRole}, role)) + t.withoutRole()
+}
+
+func (t Trailer) withoutRole() Trailer {
+	if r := wire.NewReader([]byte(t)); r.Skip(kindRole) {
+		r.Bytes(r.Len())
+		return Trailer(r.Rest())
+	}
+	return t
 }
 
 // HasKey reports whether it has such a hash. No letter of 9ca07a8 has.
@@ -98,6 +116,8 @@ func (t Trailer) Fields() (f mail.Fields) {
 			with.ReplyTo = value
 		case kindChoice:
 			with.Ask = append(f.Ask, value)
+		case kindRole:
+			with.Role, _ = identity.ParseName(value)
 		}
 		if r.Err() == nil && with.Check() == nil {
 			f = with

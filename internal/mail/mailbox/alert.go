@@ -1,14 +1,20 @@
 package mailbox
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 )
 
 // StartAlert accepts one message to a list of names. It calls done exactly once, perhaps before it returns.
 func (b *Box) StartAlert(now time.Duration, alert mail.Alert, done func(mail.AlertState, error)) {
-	if b.wake(); b.alerts == nil {
+	role := slices.IndexFunc(alert.Names, func(name identity.Name) bool { _, is := b.self.Notices.Role(name); return is })
+	if b.wake(); role >= 0 {
+		done(mail.AlertState{}, fmt.Errorf("%w: %s is a role, which cannot be on a list; write to it alone, or list its members", mail.ErrBadOffer, alert.Names[role]))
+	} else if b.alerts == nil {
 		done(mail.AlertState{}, b.log.Closed(now))
 	} else if b.log.Guard.Draining() { // it would pass the offers that wait for the next term
 		done(mail.AlertState{}, b.log.Unfinished(now))

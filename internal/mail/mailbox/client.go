@@ -94,6 +94,14 @@ func (b *Box) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	return outcome, b.unlessOlder(now, err)
 }
 
+// ServedBy is [outbox.Outbox.ServedBy], or "" while the log is closed.
+func (b *Box) ServedBy(id string) identity.Name {
+	if b.outbox == nil {
+		return ""
+	}
+	return b.outbox.ServedBy(id)
+}
+
 // Cancel moves a message's deadline to now. It calls done exactly once, perhaps before it returns.
 func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
 	if b.wake(); b.desk == nil {

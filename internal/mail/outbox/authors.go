@@ -23,7 +23,7 @@ const (
 // admitAuthor is admit, with the limits on one person. Failed letters count only against the node, which can abandon them.
 // The porter keeps its own limits.
 func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
-	if err := o.admitToPerson(now, offer); err != nil {
+	if err := cmp.Or(o.roles.admit(offer), o.admitToPerson(now, offer)); err != nil {
 		return err
 	}
 	if offer.Author == 0 || offer.Author == mail.PorterTray {

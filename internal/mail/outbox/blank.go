@@ -20,7 +20,7 @@ func (l *letterRecord) encodeSettled(verdict letter.Verdict) []byte {
 		b = l.place.Append(append(b, hasPlace), none)
 	}
 	b = append(b, hasOutcome+byte(slices.Index(purgedVerdicts[:], verdict)))
-	return wire.AppendMillis(wire.AppendMoment(l.era.Append(l.tag.Append(wire.AppendBytes(b, l.to))), l.accepted), 0)
+	return wire.AppendMillis(wire.AppendMoment(l.era.Append(l.tag.Append(l.address.append(b))), l.accepted), 0)
 }
 
 // Blank implements [maillog.Blanker]. A letter with no body lapses unless its outcome is known, so that needs a copy first.

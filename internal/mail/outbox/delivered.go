@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/feed"
@@ -27,13 +28,19 @@ const (
 
 // settle takes a letter out of its queue for good.
 func (o *Outbox) settle(now time.Duration, m *message, verdict letter.Verdict) {
-	switch o.finish(now, m, verdict); {
-	case plain(verdict) == abandoned || !o.mayBeAtAFriend(m):
+	o.finish(now, m, verdict)
+	o.insure(now, m)
+}
+
+// insure writes the outcome of a letter that is finished, or else a note of its verdict.
+func (o *Outbox) insure(now time.Duration, m *message) {
+	switch {
+	case plain(m.verdict) == abandoned || !o.mayBeAtAFriend(m):
 		o.conclude(now, m, notNeeded)
 	case len(o.noted) == 0 && o.log.Copier.CanName():
 		o.conclude(now, m, named)
 	default:
-		m.noted = verdict
+		m.noted = m.verdict
 		m.notedIn = o.appendEnd(now, m, m.appendVerdict(encodeNote(kindVerdict, m.number))).Home
 		o.awaitCopy(m)
 	}
@@ -45,7 +52,7 @@ func (o *Outbox) mayBeAtAFriend(m *message) bool {
 
 func (o *Outbox) finish(now time.Duration, m *message, verdict letter.Verdict) {
 	if m.lapse == nil && verdict != letter.Taken {
-		o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, m.to.name
+		o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, cmp.Or(m.role, m.to.name)
 	}
 	// A replayed letter that is unknown may have been abandoned, and the track that said so may not have been stored.
 	if verdict == letter.Taken || m.left && (plain(verdict) == abandoned || verdict == letter.Unknown && o.history.replayed(m)) {

@@ -183,11 +183,14 @@ type Terms struct {
 	OneOfMany bool          // so what is measured of its path is not kept
 
 	stage *copies.Stage
+	address
+	posting posting
 }
 
 // Write adds the letter of an offer whose key has none.
 func (d Door) Write(now time.Duration, offer mail.Offer, terms Terms) *Letter {
 	o, tag := d.o, d.Tag(&offer)
+	terms.to = offer.To
 	m := o.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms)
 	if q := m.to.queue; q != nil && q.usedAt == 0 {
 		q.brief = terms.OneOfMany

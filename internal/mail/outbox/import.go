@@ -46,10 +46,10 @@ func Mentioned(record maillog.Record) (to identity.Name, tag letter.Tag, number 
 		return l.to, l.tag, record.Mark, true
 	case kindFinal:
 		_, number = readNote(r, record.Mark)
-		return identity.ReadName(r), letter.ReadTag(r), number, true
+		return readAddress(r).to, letter.ReadTag(r), number, true
 	case kindBriefFinal:
-		to, tag, number, _, _ = readBriefFinal(record)
-		return to, tag, number, true
+		at, tag, number, _, _ := readBriefFinal(record)
+		return at.to, tag, number, true
 	}
 	return to, tag, number, false
 }

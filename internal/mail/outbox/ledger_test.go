@@ -19,8 +19,8 @@ func FuzzBriefFinal(f *testing.F) {
 		readBriefFinal(maillog.Record{Mark: own, Data: text})
 		var tag letter.Tag
 		copy(tag[:], text)
-		to, gotTag, gotNumber, verdict, era := readBriefFinal(maillog.Record{Mark: own, Data: briefFinal(nil, own, "far", tag, number, shelvedInEra, mark.Term(at))})
-		if to != "far" || gotTag != tag || gotNumber != number || verdict != shelvedInEra || era != mark.Term(at) {
+		to, gotTag, gotNumber, verdict, era := readBriefFinal(maillog.Record{Mark: own, Data: briefFinal(nil, own, address{to: "far"}, tag, number, shelvedInEra, mark.Term(at))})
+		if to.to != "far" || gotTag != tag || gotNumber != number || verdict != shelvedInEra || era != mark.Term(at) {
 			t.Fatal(number, tag, "is read as", to, gotTag, gotNumber, verdict)
 		}
 	})

@@ -13,9 +13,9 @@ func (o *Outbox) getsPostmark(offer *mail.Offer) bool {
 	return offer.Person != "" && offer.Person != mail.Porter && offer.To != o.name
 }
 
-// tagOf makes up a key for such an offer if it has none, so that its id outlasts a new number. See siding.go.
+// tagOf makes up a key for such an offer, or one to a role, if it has none. So its id outlasts a new number: see siding.go and hunt.go.
 func (o *Outbox) tagOf(now time.Duration, offer *mail.Offer) letter.Tag {
-	if offer.IdempotencyKey != "" || !o.getsPostmark(offer) {
+	if offer.IdempotencyKey != "" || !o.getsPostmark(offer) && !o.roles.isRole(offer.To) {
 		return o.tagger.Tag(offer)
 	}
 	o.madeKeys++

@@ -24,6 +24,7 @@ type Query struct {
 
 	message  *message
 	answered bool
+	verdict  letter.Verdict // of the last report on a bar
 }
 
 // Ask begins to send a query.
@@ -73,7 +74,7 @@ func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Ans
 	if query.message.mayHaveArrivedBefore(report) {
 		report.Verdict = letter.Unknown
 	}
-	switch report.Verdict {
+	switch query.verdict = report.Verdict; report.Verdict {
 	case letter.OtherEra:
 		q.o.ask(now, query.message)
 	case letter.Missing, letter.Forgotten, letter.Stopped: // a sweep asks again

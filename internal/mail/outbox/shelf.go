@@ -84,7 +84,7 @@ type recall struct {
 // verdictFor is abandoned if an answer could not be judged without more than a row has.
 func (s *shelf) verdictFor(now time.Duration, m *message) letter.Verdict {
 	switch o := s.o; {
-	case m.shared != 0 || !m.receipt.None() || m.standing != inPlace || o.Origins[m.tag] != nil || m.fingerprint != nil || o.carrier.Stage(m) == Carried:
+	case m.shared != 0 || m.role == m.to.name || !m.receipt.None() || m.standing != inPlace || o.Origins[m.tag] != nil || m.fingerprint != nil || o.carrier.Stage(m) == Carried:
 		return abandoned
 	case m.tag.Keyed() && o.mayLackKeys() || m.left && !o.orphan(now, m).Since.None():
 		return shelvedLeft

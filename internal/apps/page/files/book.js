@@ -44,8 +44,8 @@ function enter(entry) {
   } else if (entry.kind === "cancel") {
     Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { cancelled: true });
   } else if (entry.kind === "outcome") {
-    const { state, reason, no_such_person } = entry;
-    Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { state, reason, no_such_person });
+    const { state, reason, no_such_person, served_by } = entry;
+    Object.assign(messages.get(`sent ${entry.id}`) ?? {}, { state, reason, no_such_person, served_by });
   } else if (entry.kind === "read") {
     for (const id of entry.ids ?? []) Object.assign(messages.get(`received ${id}`) ?? {}, { unread: false });
   } else if (messages.has(`${entry.kind} ${entry.id}`)) {

@@ -157,6 +157,7 @@ function receivedBubble(message) {
   const late = delay >= lateSeconds ? ["wait", `Came ${ageOf(delay, age_is)} late`, ""] : undefined;
   const item = bubble(false, contentOf(message), sentAt(at, age_is), late);
   if (message.body && !textOf(message) && !isPhoto(message)) item.append(make("p", {}, attachment(message)));
+  if (message.role) item.append(make("p", { class: "quiet" }, `It is for ${message.role}, which this node serves.`));
   if (message.person && !isPerson())
     item.append(make("p", { class: "quiet" }, `It is for ${message.person}, whom this node did not have.`));
   if (message.ask)

@@ -100,6 +100,7 @@ export function obstacle(to, waitingFor) {
     turn: "Earlier messages go first, or it has missed its turn.",
     friends: `${to} has stopped it, but can be sure that it never arrived only once all its own friends are in reach.`,
     history: `${to} has lost its disk or its history. The message goes once both nodes have heard from their friends, or their owners have given up the silent ones.`,
+    members: `Every node that serves ${to} must first say that it does not have this message, or an earlier one, already.`,
     copies: "This node's friends have yet to store the result.",
   };
   return reasons[waitingFor ?? ""] ?? "";
@@ -112,13 +113,14 @@ export function obstacle(to, waitingFor) {
 export const obstacleOf = ({ waiting_for, barred }) => (barred && waiting_for !== "copies" ? barred : waiting_for);
 
 /**
- * @param {Pick<Entry, "reason" | "no_such_person" | "cancelled" | "with"> & { state?: string }} message one that was sent
+ * @param {Pick<Entry, "reason" | "no_such_person" | "served_by" | "cancelled" | "with"> & { state?: string }} message one that was sent
  * @param {Partial<import("../types.js").Waiting>} [waiting] what the outbox says of it
  * @returns {State}
  */
-export function describe({ state, reason, no_such_person, cancelled, with: to }, waiting = {}) {
+export function describe({ state, reason, no_such_person, served_by, cancelled, with: to }, waiting = {}) {
   const [waitingFor, { never_left }] = [obstacleOf(waiting), waiting];
-  if (state === "delivered") return ["good", "Delivered", cancelled ? "It was too late to cancel it." : ""];
+  const delivered = served_by ? `Delivered to ${served_by}` : "Delivered";
+  if (state === "delivered") return ["good", delivered, cancelled ? "It was too late to cancel it." : ""];
   if (state !== "failed" && cancelled) return ["wait", "Cancelling", ""];
   if (state !== "failed") return ["wait", "Waiting", `The node has it, and keeps trying. ${obstacle(to, waitingFor)}`];
   if (no_such_person) {

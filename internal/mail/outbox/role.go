@@ -1,0 +1,229 @@
+package outbox
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog/copies"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A role is a name for an ordered list of nodes. A letter to it is an ordinary letter to one of those members, and its tag
+// gives it the same id at all of them. A member knows a repeat only of what it has taken itself, so the sender must see to it
+// that no two can take one letter:
+//
+//   - Only a letter that has never left goes to another member, under a new number. See hunt.go.
+//   - One that may have left with no record of it is sent nowhere until every member has refused it. See poll.go.
+//
+// The role's own name has a queue too, which sends nothing. It has the letters that are with no member.
+// internal/lab/rolemodel checks these rules.
+
+// A posting says which members may have a letter to a role, besides one that it is known to have left for.
+type posting byte
+
+const (
+	free   posting = iota // none
+	tied                  // none, but later letters may have gone to other members, so it stays with its own
+	astray                // any
+)
+
+func readPosting(r *wire.Reader) posting { return min(posting(r.Byte()), astray) }
+
+// An address is where a record says that a letter goes.
+type address struct{ role, to identity.Name }
+
+func (m *message) address() address { return address{m.role, m.to.name} }
+
+func (a address) append(b []byte) []byte {
+	if a.role != "" {
+		b = wire.AppendBytes(append(b, hasRole), a.role)
+	}
+	return wire.AppendBytes(b, a.to)
+}
+
+func readAddress(r *wire.Reader) (a address) {
+	if r.Skip(hasRole) {
+		a.role = identity.ReadName(r)
+	}
+	a.to = identity.ReadName(r)
+	return a
+}
+
+// member is "" for a letter that is to no role, or is with none of its members.
+func (a address) member() identity.Name {
+	if a.role == "" || a.role == a.to {
+		return ""
+	}
+	return a.to
+}
+
+// A switchboard has a hunt for each role that mail is waiting for.
+type switchboard struct {
+	o     *Outbox
+	hunts []*hunt
+}
+
+func (s *switchboard) isRole(name identity.Name) bool {
+	_, is := s.o.Self.Notices.Role(name)
+	return is
+}
+
+func (s *switchboard) find(role identity.Name) *hunt {
+	if i := slices.IndexFunc(s.hunts, func(h *hunt) bool { return h.role == role }); i >= 0 {
+		return s.hunts[i]
+	}
+	return nil
+}
+
+func (s *switchboard) hunt(role identity.Name) *hunt {
+	h := s.find(role)
+	if h == nil {
+		h = &hunt{o: s.o, role: role}
+		s.hunts = append(s.hunts, h)
+	}
+	return h
+}
+
+// admit refuses an offer to a role that no member could take.
+func (s *switchboard) admit(offer *mail.Offer) error {
+	switch {
+	case !s.isRole(offer.To):
+		return nil
+	case offer.Person != "":
+		return fmt.Errorf("%w: %s is a role, which has no people; write to %s at her node", mail.ErrBadOffer, offer.To, offer.Person)
+	case len(s.hunt(offer.To).members()) == 0:
+		return fmt.Errorf("%w: the role %s has no members, other than this node and revoked ones", mail.ErrBadOffer, offer.To)
+	}
+	return nil
+}
+
+// route says where the letter of an offer goes first, and who may have had an earlier try.
+func (s *switchboard) route(offer *mail.Offer) (address, posting) {
+	switch {
+	case !s.isRole(offer.To):
+		return address{to: offer.To}, free
+	case offer.IdempotencyKey != "" && s.o.mayLackKeys():
+		return address{offer.To, offer.To}, astray
+	}
+	return address{offer.To, s.hunt(offer.To).firstStop()}, free
+}
+
+// add takes each letter that is new or replayed, in the order of their numbers.
+func (s *switchboard) add(m *message) {
+	if m.role != "" {
+		s.hunt(m.role).add(m)
+	}
+}
+
+// tie is for a letter that is about to count as never having left, though it has.
+func (s *switchboard) tie(now time.Duration, m *message) {
+	if m.role != "" && m.posting == free {
+		m.posting = tied
+		s.o.log.Append(now, m.encodePosting())
+		s.o.log.Join()
+	}
+}
+
+func (m *message) encodePosting() []byte {
+	return append(encodeNote(kindPosting, m.number), byte(m.posting))
+}
+
+// review takes the replayed letters before they are queued. One of which records may be missing may have gone to any member, and
+// later ones too. So it has lost its place in the order, and is only asked about.
+func (s *switchboard) review(all []*message) {
+	var terms []mark.Term // of the letters to roles
+	for _, m := range all {
+		if m.role != "" && !slices.Contains(terms, m.number.Term) {
+			terms = append(terms, m.number.Term)
+		}
+	}
+	for _, m := range all {
+		named := func(n copies.Settled) bool { return n.Number == m.number }
+		if m.role == "" || m.forgotten || m.isNoted() || m.purgedAs != 0 || slices.ContainsFunc(s.o.log.Copier.Settled(), named) {
+			continue
+		}
+		if s.inDoubt(m, terms) {
+			m.posting, m.bound, m.bodiless = astray, true, true
+		}
+		if m.posting == astray {
+			m.to, m.standing, m.stopped = s.o.destination(m.role), inPlace, false
+		}
+	}
+}
+
+// inDoubt reports whether the log may lack a record of where a letter went, or lacked the letter while later ones went.
+func (s *switchboard) inDoubt(m *message, terms []mark.Term) bool {
+	o, term := s.o, m.number.Term
+	if o.history.vouchesFor(term) {
+		return false
+	}
+	if o.mayHaveLeft(m) || o.log.Past.Spliced(term) {
+		return true
+	}
+	hidden := func(in mark.Term) bool { return o.history.hid(term, in) }
+	return term != o.log.Term() && (o.history.passedAny(m) || slices.ContainsFunc(terms, hidden))
+}
+
+// holds reports whether a queue is a role's own. It then stands in for a step of that.
+func (s *switchboard) holds(now time.Duration, q *queue) bool {
+	if q.empty() || s.find(q.to.name) == nil && !s.isRole(q.to.name) {
+		return false
+	}
+	if q.parked {
+		s.o.parked.remove(q)
+	}
+	s.hunt(q.to.name)
+	s.adopt(now, q)
+	q.asks, q.misses = nil, missingAfter // it has as much room as a name that is off
+	return true
+}
+
+// adopt takes the letters that were accepted before the node had heard of the role. Few can go on: a letter with no tag
+// would get another id with its new number.
+func (s *switchboard) adopt(now time.Duration, q *queue) {
+	o := s.o
+	if q.adopted {
+		return
+	}
+	q.adopted = true
+	for _, m := range slices.Clone(o.unsettled) {
+		if m.to != q.to || m.role != "" || m.unsettled == nil || m.final != nil {
+			continue
+		}
+		if m.role = q.to.name; o.mayLackKeys() {
+			m.posting = astray
+		}
+		switch {
+		case !m.tag.Keyed():
+			o.settle(now, m, letter.Refused)
+		case m.pending() && (m.shared != 0 || m.trailer.Personal() || o.carrier.Stage(m) != Plain || m.standing != inPlace || s.inDoubt(m, nil)):
+			o.lapse(now, m)
+		}
+	}
+}
+
+// advance follows the queues, which show whether members answer.
+func (s *switchboard) advance(now time.Duration) (next time.Duration) {
+	next = wire.Never
+	for _, h := range slices.Clone(s.hunts) {
+		next = min(next, h.advance(now))
+	}
+	s.hunts = slices.DeleteFunc(s.hunts, (*hunt).over)
+	return next
+}
+
+// waitingFor is for a letter in its role's own queue.
+func (s *switchboard) waitingFor(m *message) string {
+	switch first := m.to.queue.open.first; {
+	case !s.isRole(m.role):
+		return mail.ForName
+	case !m.pending() || m.posting == astray || first.posting == astray:
+		return mail.ForMembers
+	}
+	return mail.ForTurn
+}

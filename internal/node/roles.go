@@ -1,0 +1,9 @@
+package node
+
+import "harborline.example/voltmesh/internal/identity"
+
+// Role returns the role with that name, if the node has heard of one.
+func (n *Node) Role(name identity.Name) (_ identity.Role, is bool) { return n.self.Notices.Role(name) }
+
+// ServedBy returns the member that has taken a message to a role, or "" if the node does not remember one.
+func (n *Node) ServedBy(id string) identity.Name { return n.mail.ServedBy(id) }
