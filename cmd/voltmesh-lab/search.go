@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/rolecheck"
 	"harborline.example/voltmesh/internal/lab/search"
 )
 
@@ -73,7 +74,7 @@ func searchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&seeds, "seeds", 1000, "how many seeds to run")
 	flags.Uint64Var(&from, "from", 1, "the first `seed`")
-	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends, alerts, couriers or apps")
+	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends, alerts, couriers, apps, flood or roles")
 	flags.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "seeds to run at once, which never affects a result")
 	addUnaskedFlag(cmd, &unasked)
 	addGroupsFlag(cmd, &groups)
@@ -89,10 +90,12 @@ type searchTotals struct {
 	failed                                               map[report.Harm][]uint64 // each seed under its worst
 	faults, accepted, delivered, unknown, erased, exempt int
 	limits                                               map[report.Limit][]uint64 // the seeds that met each
+	roles                                                rolecheck.Counts
 }
 
 func (t *searchTotals) add(result search.Result) {
 	t.faults += len(result.Faults)
+	t.roles.Add(result.Roles)
 	if len(result.Problems) > 0 {
 		worst := result.Problems[0].Harm
 		t.failed[worst] = append(t.failed[worst], result.Seed)
@@ -113,6 +116,9 @@ func (t *searchTotals) add(result search.Result) {
 func (t *searchTotals) print(out io.Writer) (failed []uint64) {
 	fmt.Fprintf(out, "%d faults; %d messages accepted, %d delivered, %d unknown, %d erased, %d excused by overload\n",
 		t.faults, t.accepted, t.delivered, t.unknown, t.erased, t.exempt)
+	if t.roles.Accepted > 0 {
+		fmt.Fprintln(out, t.roles)
+	}
 	for _, limit := range slices.Sorted(maps.Keys(t.limits)) {
 		seeds := slices.Sorted(slices.Values(t.limits[limit]))
 		fmt.Fprintf(out, "Limit %s: met by %d, such as %s\n", limit, len(seeds), strings.Trim(fmt.Sprint(seeds[:min(len(seeds), seedsOfALimit)]), "[]"))

@@ -19,6 +19,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/programs"
 	"harborline.example/voltmesh/internal/lab/report"
+	"harborline.example/voltmesh/internal/lab/rolecheck"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/lab/sim"
 )
@@ -36,6 +37,7 @@ type Result struct {
 	Played   *scenario.Scenario // the trial's, with its faults healed and perhaps with probes
 	Report   *report.Report     // nil if the run broke off
 	Apps     programs.Counts
+	Roles    rolecheck.Counts
 	Problems []Problem // the worst first
 }
 
@@ -80,8 +82,12 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	if t.Apps {
 		options.Programs = apps.Start
 	}
+	callers := rolecheck.Set{Scenario: s, Seed: t.Seed, Log: log}
+	if t.Aim == AtRoles {
+		options.Programs = callers.Start
+	}
 	net, err := sim.FromScenario(s, options)
-	if err == nil {
+	if callers.Net = net; err == nil {
 		h = net.RunScenario()
 		result.Report, err = check.Judge(s, h)
 	}
@@ -94,6 +100,9 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	}
 	var findings []programs.Finding
 	findings, result.Apps = apps.Judge(net, h)
+	if t.Aim == AtRoles {
+		findings, result.Roles = callers.Judge()
+	}
 	for _, f := range findings {
 		result.found(f.Harm, f.Kind, f.What)
 	}

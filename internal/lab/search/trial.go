@@ -27,6 +27,7 @@ const (
 	AtCouriers            // ends that take turns to be on, and letters that ask for couriers; likewise
 	AtApps                // calls to the applications, under the faults of AtMail, AtHistory, AtDisks or AtFriends; likewise
 	AtFlood               // a lost disk beside friends that stay dark, so that its node is half open; likewise
+	AtRoles               // letters to a role, under the faults of AtFlood, AtMail, AtHistory or AtDisks; likewise
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
@@ -35,7 +36,7 @@ const firstWideSeed = 10_000_000
 // From this seed on, every third has its directory divided into groups, as a large network has.
 const firstGroupedSeed = 1_000_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers", "apps", "flood"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers", "apps", "flood", "roles"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -92,6 +93,8 @@ func aimedTrial(seed uint64, aim Aim) Trial {
 		return appsTrial(seed)
 	case AtFlood:
 		return floodTrial(seed)
+	case AtRoles:
+		return rolesTrial(seed)
 	case AtCouriers:
 		return couriersTrial(seed)
 	case AtAll:

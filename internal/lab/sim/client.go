@@ -303,7 +303,7 @@ func (c *client) gotMessage(m mail.Message, reader int) {
 		c.secondWaits = true
 		c.at(s.shard.now+scenario.SecondReaderEvery, func() { c.secondWaits, c.secondLooks = false, true })
 	}
-	if c.ofItsProgram(m.ID, true) {
+	if p, is := c.program.(Correspondent); is && p.Read(m) || c.ofItsProgram(m.ID, true) {
 		return
 	}
 	if p := s.net.play; p != nil {
@@ -315,7 +315,7 @@ func (c *client) gotMessage(m mail.Message, reader int) {
 
 func (c *client) gotOutcome(o mail.Outcome) {
 	state := history.StateOf(string(o.State), string(o.Reason))
-	if o == mail.Gap || c.leavesToItsAlert(o.ID, state) || c.ofItsProgram(o.ID, false) {
+	if p, is := c.program.(Correspondent); o == mail.Gap || is && p.Told(o) || c.leavesToItsAlert(o.ID, state) || c.ofItsProgram(o.ID, false) {
 		return
 	}
 	if p := c.station.net.play; p != nil {

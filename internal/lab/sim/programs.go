@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -16,6 +17,12 @@ type Program interface {
 	Ack(n *node.Node, now time.Duration, cursor string, done func(error))
 	// Owns reports whether a letter is the program's, which the history then leaves out. The client has its outcome, or has found it listed in the inbox.
 	Owns(id string, listed bool) bool
+}
+
+// A Correspondent is a Program that is shown what the client gets. It says what is its own, which the history leaves out.
+type Correspondent interface {
+	Read(mail.Message) (own bool)
+	Told(mail.Outcome) (own bool)
 }
 
 func (p *play) startPrograms() {
