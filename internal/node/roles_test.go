@@ -173,7 +173,9 @@ func TestAKeyWhoseFirstTryMayBeLostNeedsEveryMembersRefusal(t *testing.T) {
 		loseHomeAndItsCopies(net)
 		net.Kill("second")
 
-		servedBy(t, net, toNurse(""), "first", 10*time.Second)
+		var stamp string
+		net.Do("home", func(n *node.Node, now time.Duration) { stamp, _ = n.KeyStamp(now) })
+		servedBy(t, net, toNurse(stamp), "first", 10*time.Second)
 		repeat, other := net.Send("home", toNurse("a")), net.Send("home", toNurse("b"))
 		if net.Run(5 * time.Minute); !slices.Equal(waitsAtHome(net), []string{mail.ForMembers, mail.ForMembers}) {
 			t.Fatalf("seed %d: they wait for %v", seed, waitsAtHome(net))

@@ -18,10 +18,9 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-const (
-	role     identity.Name = "duty-nurse"
-	bodyHead               = "role letter %d "
-)
+const role identity.Name = "duty-nurse"
+
+const bodyHead = "role letter %d "
 
 // A Set is the programs of one run. The network must have one worker.
 type Set struct {
@@ -156,7 +155,7 @@ func (c *caller) Step(n *node.Node, now time.Duration) time.Duration {
 	}
 	for ; len(c.times) > 0 && c.times[0] <= at; c.times = c.times[1:] {
 		for range draw.OneOf(s.dice, 1, 1, 1, 2, 5) {
-			c.try(n, now, c.compose())
+			c.try(n, now, c.compose(n, now))
 		}
 	}
 	if len(c.times) > 0 {
@@ -165,13 +164,14 @@ func (c *caller) Step(n *node.Node, now time.Duration) time.Duration {
 	return time.Second
 }
 
-func (c *caller) compose() *letter {
+func (c *caller) compose(n *node.Node, now time.Duration) *letter {
 	s, d, at := c.set, c.set.dice, c.clock()
 	l := &letter{index: len(s.letters), from: c.index, first: at}
 	l.Offer = mail.Offer{To: role, Deadline: draw.OneOf(d, mail.MaxDeadline, mail.MaxDeadline, d.Duration(time.Second, time.Minute))}
 	l.Body = append(fmt.Appendf(nil, bodyHead, l.index), bytes.Repeat([]byte{'.'}, draw.OneOf(d, 0, 0, 100, 1000))...)
 	if d.Chance(c.keyed) {
-		l.IdempotencyKey = fmt.Sprint("role ", l.index)
+		stamp, _ := n.KeyStamp(now)
+		l.IdempotencyKey = fmt.Sprint("role ", l.index, " ", draw.OneOf(d, stamp, stamp, ""))
 	}
 	if d.Chance(0.3) {
 		l.againAt = at + d.Duration(time.Millisecond, 2*time.Minute)

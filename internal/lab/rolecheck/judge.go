@@ -41,6 +41,16 @@ type judge struct {
 	got    map[*letter][]arrival
 }
 
+// MayHoldUp reports whether a letter to the role may have been on its way from one node to another as that lost its disk.
+// Like any other, it then holds up the later mail between them while that node is half open.
+func (s *Set) MayHoldUp(from, to int) bool {
+	return slices.ContainsFunc(s.Scenario.Faults, func(f scenario.Fault) bool {
+		return f.Action.LosesDisk() && f.Target == to && slices.Contains(s.everMembers(), s.name(to)) && slices.ContainsFunc(s.letters, func(l *letter) bool {
+			return l.from == from && l.first <= f.At && !slices.ContainsFunc(l.states, func(st state) bool { return st.at <= f.At && st.Reason != mail.Unconfirmed })
+		})
+	})
+}
+
 // lastWait is ten times what the promises allow.
 const lastWait = 5 * time.Minute
 
@@ -76,8 +86,8 @@ func (j *judge) onImage(v int, from, to time.Duration) bool {
 	return j.struck(v, from, to, func(a scenario.Action) bool { return a == scenario.RollbackImage })
 }
 
-func (j *judge) everMembers() []identity.Name {
-	last := j.rosters[len(j.rosters)-1]
+func (s *Set) everMembers() []identity.Name {
+	last := s.rosters[len(s.rosters)-1]
 	return slices.Concat(last.Members, last.Former)
 }
 

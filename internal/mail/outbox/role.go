@@ -107,7 +107,7 @@ func (s *switchboard) route(offer *mail.Offer) (address, posting) {
 	switch {
 	case !s.isRole(offer.To):
 		return address{to: offer.To}, free
-	case offer.IdempotencyKey != "" && s.o.mayLackKeys():
+	case !s.o.isNew(offer) && (s.o.mayLackKeys() || s.o.log.HalfOpen()):
 		return address{offer.To, offer.To}, astray
 	}
 	return address{offer.To, s.hunt(offer.To).firstStop()}, free
