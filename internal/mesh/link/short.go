@@ -21,7 +21,7 @@ import (
 //
 // A Poly1305 tag cannot be cut, so this one is BLAKE2b under a key that serves one packet. A forgery then passes once in
 // 2^64 tries, each of which the receiver must make itself. It makes 64 a second at most, so a year of trying succeeds
-// with a chance of 2^-33. A link that neither end has found thin takes no short packet at all.
+// with a chance of 2^-33. A link that neither end has found thin takes no short packet at all, unless it is a radio.
 const (
 	// ThinKbitPerS is the rate under which links and keepers use their shortest forms.
 	ThinKbitPerS = 64
@@ -61,7 +61,8 @@ func (l *Link) wantsShort() bool {
 	return l.Thin() || l.Speaks(ThinRevision) && (l.behindNarrowUplink() || l.session.friendIsNarrow)
 }
 
-// goesShort reports whether the next packet does, with that parcel or none. Both ends of a slow radio know that it is one.
+// goesShort reports whether the next packet does, with that parcel or none. A radio needs no agreement: its other end takes
+// short packets whatever rate it has been told.
 func (l *Link) goesShort(c *carried) bool {
 	s := l.session
 	oldest := s.short.crossed
@@ -166,7 +167,7 @@ func (s *Set) receiveShort(now time.Duration, from Endpoint, packet, common []by
 	}
 	l := s.links[slot]
 	session := l.session
-	if session == nil || session.index&shortIndexMask != index || !session.short.taken && !l.onSlowRadio(from) {
+	if session == nil || session.index&shortIndexMask != index || !session.short.taken && !isRadio(from) {
 		return false
 	}
 	if l.abandoned(now) {

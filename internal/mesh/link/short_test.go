@@ -120,6 +120,22 @@ func TestAWideLinkTakesNoShortPacket(t *testing.T) {
 	}
 }
 
+// fastModem is a longModem whose node has not been told how slow that is.
+type fastModem struct{ longModem }
+
+func (fastModem) Transport() Transport { return Transport{MTU: 500, Overhead: 12, BitPerS: 92_160} }
+
+func TestARadioTakesShortPacketsWhateverRateItWasTold(t *testing.T) {
+	c := settledChannel(t, 2)
+	from, to := c.members[0].At(0).session, c.members[1]
+	to.At(0).session.short.taken = false
+	from.sent++
+	short := from.shortPacket(&frame{}, nil, from.keys.seal, false)
+	if !to.receiveShort(c.now, fastModem{}, short.seal(nil, nil), nil) {
+		t.Error("it does not")
+	}
+}
+
 func FuzzShortFrame(f *testing.F) {
 	for _, seed := range []frame{
 		{urgency: ackNow, ack: ack{missing: 5, held: time.Second}, parcel: []byte("x"), lazy: true},
