@@ -53,4 +53,8 @@ func TestTheCausesOfAMessageWhoseFirstQuestionIsLost(t *testing.T) {
 	if story := run.Stories(waits, 5); !strings.Contains(story, "   signal of 0: a 20; never reached b\n * signal of 0: a 820 b 830\n * signal of 0: b 850 a 900; dead link 40\n") {
 		t.Errorf("got\n%s", story)
 	}
+	waits[0].Parted = 800 * ms
+	if story := run.Stories(waits, 5); !strings.Contains(story, "joined again at 0.900 s, took 122 ms:\n * signal of 0: a 20 b 30\n") {
+		t.Errorf("a resume's story is\n%s", story)
+	}
 }

@@ -86,7 +86,8 @@ type chain struct {
 func (r *Run) explain(w report.Wait) *chain {
 	row := r.s.Traffic[w.Row]
 	c := &chain{Run: r, row: row, here: Stop{row.To, row.At + w.Took}, leg: destinationsCopy}
-	for c.here.At > row.At {
+	c.row.At += w.Parted
+	for c.here.At > c.row.At {
 		came := c.latest(c.arrived, (*Trip).last, c.here.At, c.mayHaveCaused)
 		began, synced := c.syncs[c.here]
 		switch {

@@ -13,15 +13,19 @@ import (
 
 var kindNames = map[relay.Kind]string{relay.Body: "body", relay.Signal: "signal", relay.Keeping: "keeping", relay.Directory: "directory"}
 
-// Stories lists the packets of that many of the slowest messages, with the ms since the offer at each node.
-// A star marks those that the message waited for.
+// Stories lists the packets of that many of the slowest messages, with the ms at each node since the offer, or since the ends
+// were joined again. A star marks those that the message waited for.
 func (r *Run) Stories(waits []report.Wait, count int) string {
 	var b strings.Builder
 	for _, w := range slices.Backward(waits[len(waits)-min(max(0, count), len(waits)):]) {
-		c := r.explain(w)
-		fmt.Fprintf(&b, "Row %d, %d bytes from %s to %s at %.3f s, took %.0f ms:\n",
-			w.Row, c.row.Bytes, r.name(c.row.From), r.name(c.row.To), c.row.At.Seconds(), milliseconds(w.Took))
-		for _, t := range c.related(c.row.At + w.Took) {
+		c, row := r.explain(w), r.s.Traffic[w.Row]
+		until := row.At + w.Took
+		fmt.Fprintf(&b, "Row %d, %d bytes from %s to %s at %.3f s, ", w.Row, row.Bytes, r.name(row.From), r.name(row.To), row.At.Seconds())
+		if w.Parted > 0 {
+			fmt.Fprintf(&b, "joined again at %.3f s, ", c.row.At.Seconds())
+		}
+		fmt.Fprintf(&b, "took %.0f ms:\n", milliseconds(w.Took-w.Parted))
+		for _, t := range c.related(until) {
 			b.WriteString(c.tell(t))
 		}
 	}
