@@ -18,17 +18,22 @@ const (
 
 	healPause = 2 * time.Second
 
-	// With this much slowness the turns wait for the new fields' adverts to pass, and take up to longTurns, less a letter's three crossings.
-	healSlowness = 20 * time.Millisecond
+	// After a large heal they also wait for the new fields' adverts to pass, and take up to longTurns, less a letter's three
+	// crossings. But that is by a clock which runs as fast as processors allow: in real time at fullLag, and twice as fast at half of it.
 	advertsPass  = 2 * time.Second
 	longTurns    = 20 * time.Second
+	fullLag      = 8 * time.Millisecond
+	fastestClock = longTurns / BriefTurns
+	// Mail looks at that clock this often, since the lag may end.
+	clockBeat = 400 * time.Millisecond
 )
 
 // A heal is a return of landmarks, with no pause of healPause in it.
 type heal struct {
 	before, after int // in reach
 	at, lastAt    time.Duration
-	slow          bool // processors have been since
+	clock         time.Duration // since the heal
+	clockAt       time.Duration
 }
 
 func (h *heal) large() bool { return h.before > 0 && manyMore(h.before, h.after) }
@@ -42,7 +47,7 @@ func (hs *heals) note(now time.Duration, had, has int) {
 		return
 	}
 	if hs.latest == nil || now >= min(hs.latest.lastAt+healPause, hs.latest.at+longTurns) {
-		hs.latest = &heal{before: had, at: now}
+		hs.latest = &heal{before: had, at: now, clockAt: now}
 	}
 	h := hs.latest
 	h.after, h.lastAt = max(h.after, has), now
@@ -61,25 +66,40 @@ func (h *heal) delay(waited time.Duration) time.Duration {
 }
 
 // Turn is when mail may leave that had no route from one time until another. It is no more than most after the heal, and may have passed.
-// The turns grow while more landmarks return, so it is to be asked again then.
+// The turns change with the lag and as more landmarks return, so it is to be asked again then.
 func (v *view) Turn(now, since, until, most time.Duration) time.Duration {
 	if until < since+freshFor {
 		return now
 	}
+	return v.turn(now, since, until, most, v.relay.Links.Lag(now))
+}
+
+func (v *view) turn(now, since, until, most, lag time.Duration) time.Duration {
 	v.listLandmarks(now)
 	h := v.heals.ruling
 	if h == nil || h.at < since+freshFor || h.at > until || now >= h.at+longTurns || v.small() {
 		return now
 	}
-	first, last := firstTurn, BriefTurns
-	if h.slow = h.slow || v.slowness(now) >= healSlowness; h.slow && h.large() {
-		first, last = advertsPass, max(last, longTurns-3*v.longestCrossing())
+	brief := h.at + h.place(since, firstTurn, min(BriefTurns, most))
+	if !h.large() {
+		return brief
 	}
-	if last = min(last, most); last <= 0 {
-		return now
+	speed := min(max(1, float64(fullLag)/float64(max(lag, 1))), float64(fastestClock))
+	h.clock, h.clockAt = h.clock+time.Duration(speed*float64(now-h.clockAt)), now
+	left := h.place(since, advertsPass, min(max(BriefTurns, longTurns-3*v.longestCrossing()), most)) - h.clock
+	if left <= 0 {
+		return brief
+	}
+	return max(brief, now+min(time.Duration(float64(left)/speed)+1, clockBeat))
+}
+
+// place is how long after the heal mail leaves that has waited since then, in turns from first to last.
+func (h *heal) place(since, first, last time.Duration) time.Duration {
+	if last <= 0 {
+		return 0
 	}
 	first = min(first, last/4)
-	return h.at + first + h.delay(h.at-since)%(last-first)
+	return first + h.delay(h.at-since)%(last-first)
 }
 
 func (v *view) longestCrossing() (longest time.Duration) {
