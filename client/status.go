@@ -15,6 +15,7 @@ type Status struct {
 	// Settled says that the node has nothing left to do to be reachable. A connected network has settled when
 	// all of its nodes have, with the same LandmarkDigest. That is 0 behind very thin links, and then says nothing.
 	Settled        bool     `json:"settled"`
+	Filling        bool     `json:"filling"` // a landmark is still copying the directory
 	Landmark       bool     `json:"landmark"`
 	Landmarks      int      `json:"landmarks"`
 	LandmarkDigest uint64   `json:"landmark_digest,string"`

@@ -31,7 +31,7 @@ func (n *Node) Status() Status {
 		BadPackets: r.Links.BadPackets + r.BadParcels + r.Fields.AdvertsRefused +
 			n.directory.BadMessages + n.post.BadDatagrams + n.traces.bad,
 	}
-	s.Settled = s.Mail.CaughtUp && n.directory.Settled()
+	s.Settled, s.Filling = s.Mail.CaughtUp && n.directory.Settled(), n.directory.Filling()
 	return s
 }
 

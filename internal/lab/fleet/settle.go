@@ -48,6 +48,7 @@ func (s *survey) ask(ctx context.Context, member int) settle.View {
 	v := s.views[member]
 	status, ok := s.members[member].askStatus(ctx)
 	v.Settled, v.CaughtUp, v.Landmarks = ok && status.Settled, ok && status.Mail.CaughtUp, status.LandmarkDigest
+	v.Filling = ok && status.Filling
 	return v
 }
 
@@ -72,6 +73,22 @@ func (s *survey) pause(ctx context.Context) error {
 // await returns how long the nodes here took to settle, from the launch. If they have not by the given time, it
 // says so and returns the report's word for never.
 func (s *survey) await(ctx context.Context, until time.Time) (took time.Duration, err error) {
+	if took, err = s.awaitSettled(ctx, until); err != nil || len(s.laggards) > 0 {
+		return took, err
+	}
+	// Mail works by now, but a run is not to measure the copying of the directory.
+	for member := range s.members {
+		for s.views[member].Filling && time.Now().Before(until) {
+			if err := s.pause(ctx); err != nil {
+				return 0, err
+			}
+			s.views[member] = s.ask(ctx, member)
+		}
+	}
+	return took, nil
+}
+
+func (s *survey) awaitSettled(ctx context.Context, until time.Time) (took time.Duration, err error) {
 	for {
 		if err := s.pause(ctx); err != nil {
 			return 0, err

@@ -6,6 +6,7 @@ type View struct {
 	Piece     int    // the same for all nodes that working links join
 	Alone     bool   // no other node is in that piece
 	Settled   bool   // by its own word
+	Filling   bool   // it is a landmark that is still copying records
 	CaughtUp  bool   // its mail has
 	Landmarks uint64 // the digest of those that it knows, or 0 if very thin links keep most from it
 }

@@ -47,20 +47,32 @@ type Progress struct {
 // Settle runs until every running node has settled and is quiet, and those that working links join agree on the
 // landmarks. It returns the time that this took, to a quarter of a second, and whether it came within the limit.
 func (n *Network) Settle(limit time.Duration) (took time.Duration, settled bool) {
-	return n.settle(limit, true)
+	return n.settle(n.now, limit, quiet)
 }
 
-// settle need not wait for quiet. A large network is seldom without an advert, long after every name is in reach.
-func (n *Network) settle(limit time.Duration, quiet bool) (took time.Duration, settled bool) {
-	start := n.now
+// A stage is how far a start has come. Each includes the one before.
+type stage uint8
+
+const (
+	reachable stage = iota // every node can reach every name
+	filled                 // landmarks have copied their records
+	quiet                  // a large network is seldom without an advert, long after that
+)
+
+func (s *station) reached(st stage, status node.Status) bool {
+	return status.Settled && (st < filled || !status.Filling) && (st < quiet || s.node.Quiet())
+}
+
+// settle counts its time and its limit from the start.
+func (n *Network) settle(start, limit time.Duration, st stage) (took time.Duration, settled bool) {
 	var progress Progress
 	var unsettled []*station
-	settled = n.poll(settleStep, limit, func() bool {
-		for len(unsettled) > 0 && !unsettled[0].holdsUp() {
+	settled = n.poll(settleStep, start+limit-n.now, func() bool {
+		for len(unsettled) > 0 && !unsettled[0].holdsUp(st) {
 			unsettled = unsettled[1:]
 		}
 		if took := n.now - start; len(unsettled) == 0 || took%surveyEvery == 0 || took == limit {
-			progress, unsettled = n.survey(quiet)
+			progress, unsettled = n.survey(st)
 		}
 		progress.Now = n.now - start
 		n.report(progress)
@@ -80,11 +92,11 @@ func (n *Network) report(p Progress) {
 }
 
 // holdsUp reports whether this station alone shows that the network has not settled.
-func (s *station) holdsUp() bool {
-	return slices.ContainsFunc(s.ports, func(p *port) bool { return p.link.workingSince() != wire.Never }) && !s.status().Settled
+func (s *station) holdsUp(st stage) bool {
+	return slices.ContainsFunc(s.ports, func(p *port) bool { return p.link.workingSince() != wire.Never }) && !s.reached(st, s.status())
 }
 
-func (n *Network) survey(quiet bool) (p Progress, unsettled []*station) {
+func (n *Network) survey(st stage) (p Progress, unsettled []*station) {
 	pieces := newGroups(len(n.stations))
 	for _, l := range n.links {
 		if l.workingSince() != wire.Never {
@@ -99,7 +111,7 @@ func (n *Network) survey(quiet bool) (p Progress, unsettled []*station) {
 	statuses := make([]summary, len(n.stations))
 	inParallel(n.options.Workers, len(statuses), func(i int) {
 		s, alone := n.stations[i].status(), pieces.parent[i] == i && pieces.size[i] == 1
-		view := settle.View{Alone: alone, Settled: s.Settled && (!quiet || n.stations[i].node.Quiet()), CaughtUp: s.Mail.CaughtUp, Landmarks: s.LandmarkDigest}
+		view := settle.View{Alone: alone, Settled: n.stations[i].reached(st, s), CaughtUp: s.Mail.CaughtUp, Landmarks: s.LandmarkDigest}
 		statuses[i] = summary{view, s.Landmark, s.Fields}
 	})
 
