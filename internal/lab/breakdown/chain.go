@@ -95,6 +95,9 @@ func (r *Run) explain(w report.Wait) *chain {
 			c.cross(came)
 		case synced:
 			c.wait(Synced, began)
+		case came == nil && !c.isEnd(c.here.Node): // it acted by itself, and the end has waited for that
+			c.here.Node = c.trips[len(c.trips)-1].To
+			c.idle(c.latest(c.arrived, (*Trip).last, c.here.At-1, c.mayHaveCaused))
 		default:
 			c.idle(came)
 		}
@@ -118,10 +121,12 @@ func (c *chain) mayHaveCaused(t *Trip) bool {
 	switch {
 	case t.Lost || t.first().At < c.row.At:
 		return false
+	case !c.isEnd(t.To):
+		return c.isEnd(t.first().Node) && t.Kind == c.trips[len(c.trips)-1].Kind
 	case t.Kind == relay.Directory:
-		return t.last() == c.here || t.To != c.row.To
+		return c.leg != destinationsCopy && (t.last() == c.here || t.To != c.row.To)
 	case t.Kind == relay.Keeping:
-		return t.last() == c.here
+		return t.last() == c.here && (t.To == c.row.From || len(c.trips) == 0)
 	}
 	return c.isEnd(t.first().Node) && c.isEnd(t.To)
 }

@@ -50,14 +50,6 @@ func (s *stalls) after(at time.Duration) time.Duration {
 	return s.to
 }
 
-// commitTime is what an append takes on an idle disk.
-func (d Disks) commitTime() time.Duration {
-	if d.Sync == 0 {
-		return syncTime
-	}
-	return d.Sync * time.Duration(disk.Write{Append: [][]byte{nil}}.Syncs())
-}
-
 // writeEnds gives the station's disk a write, and returns when its first sync is done, and when all of it.
 func (s *station) writeEnds(w disk.Write) (written, ends time.Duration) {
 	d := &s.drive

@@ -121,11 +121,7 @@ func (h *hop) traveller(sending int, nodes map[wire.ID]int) traveller {
 func (t *traveller) take(h *hop) {
 	spent, cause := h.at-t.at, breakdown.Queue
 	switch {
-	case h.Step == relay.Escorted:
-		commit := h.station.net.options.Disks.commitTime()
-		t.Spent[breakdown.Synced], spent = t.Spent[breakdown.Synced]+commit, spent-commit
-		fallthrough
-	case h.Step == relay.Came:
+	case h.Step == relay.Came, h.Step == relay.Escorted:
 		l := h.station.portTo(h.Friend).link
 		t.Spent[breakdown.LeastDelay] += l.Delay
 		t.Spent[breakdown.Airtime] += l.Airtime(h.bytes)
