@@ -19,6 +19,7 @@ type lineup struct {
 	waiting []station
 	self    station
 	turn    byte // its length, as the last train gave it. Each node measures the key-up a little differently.
+	run     int  // the trains that this node has sent since it last heard a frame
 	// A node that is not in line goes after all who are, or by chance beside the first, since the line may never end.
 	cutsIn bool
 	lateBy float64 // the part of a turn that it waits besides
@@ -37,7 +38,29 @@ const (
 	longestLineup = 16
 	// A node that is not in line gets so many chances to cut in, while each of the others has one turn.
 	cutsInARound = 0.5
+	// One of two nodes keeps the turn for so many trains, while it can fill them. The other then has more for its own.
+	longestRun = 3
 )
+
+// runsOn reports whether the node keeps the turn after a train.
+func (m *medium) runsOn(t *train) bool {
+	return m.isPair() && m.lineup.run < longestRun && len(t.cars) > 0 && t.cars[len(t.cars)-1].followed
+}
+
+// regainsTurnAt is when one of two nodes may send more, though its friend owes it an answer: at once if it has kept the turn,
+// and else once that answer must have been lost. A timeout would take twice as long, and repeat what has arrived.
+func (m *medium) regainsTurnAt() time.Duration {
+	switch place := slices.Index(m.lineup.waiting, m.lineup.self); {
+	case place < 0 || m.lineup.run == 0 || !m.isPair() || m.misses > 0:
+		return wire.Never
+	case place == 0:
+		return 0
+	}
+	return m.quietSince() + m.longestTurn()*3/2
+}
+
+// isPair reports whether two nodes have the channel to themselves, with no limit on airtime.
+func (m *medium) isPair() bool { return m.stations() <= 2 && m.Airtime == 0 }
 
 // linesUp reports whether a train needs a list. Two nodes take turns without one, unless either has a backlog.
 // Where airtime is limited, one collision can cost minutes.
@@ -121,6 +144,7 @@ func (u *lineup) join(stations ...station) {
 func (s *Set) hearLineup(m *medium, frame []byte) {
 	u := &m.lineup
 	t, err := readTrain(frame)
+	u.run = 0
 	for l := range s.All() {
 		if len(t.lineup) > 0 && stationOf(l.ID) == t.lineup[0] && !bytes.HasPrefix(t.lineup[1:], t.lineup[:1]) {
 			l.turns.friends++
@@ -157,7 +181,7 @@ func (s *Set) endTurn(now time.Duration, m *medium, t *train, another bool) []st
 	if len(u.waiting) == 0 || u.turn == 0 || m.measuredTurn() < u.turn {
 		u.turn = m.measuredTurn()
 	}
-	if another {
+	if u.run++; another || m.runsOn(t) {
 		u.waiting = slices.Insert(u.waiting, 0, u.self)
 	}
 	for i := range t.cars {

@@ -63,8 +63,15 @@ func (l *Link) awaitsMedium(now time.Duration, m *medium) (until time.Duration, 
 		return m.opensAt(), true
 	case l.missesTrain(nil):
 		return now, true
-	case m == l.set.narrow.medium, l.AckDue(now) || l.set.unanswered(m) < mostUnanswered && !l.friendsTurn():
+	case m == l.set.narrow.medium || l.AckDue(now):
 		return 0, false
+	}
+	if l.set.unanswered(m) < mostUnanswered {
+		if until = m.regainsTurnAt(); until <= now || !l.friendsTurn() {
+			return 0, false
+		}
+		l.session.blocked = true
+		return min(until, now+m.timeout(now)), true
 	}
 	l.session.blocked = true
 	return now + m.timeout(now), true // the link that fills the window may leave the medium with no answer

@@ -27,10 +27,11 @@ const (
 
 type car struct {
 	shortPacket
-	load    Load
-	own     Span // of its parcel
-	to      station
-	answers bool // that friend is likely to
+	load     Load
+	own      Span // of its parcel
+	to       station
+	answers  bool // that friend is likely to
+	followed bool // its parcel is, and goes for the first time
 }
 
 // A Load is one packet of a train: what [Set.Cargo] would return for it, and its length.
@@ -105,6 +106,14 @@ func (l *Link) train() *train {
 		return &m.train
 	}
 	return nil
+}
+
+// Room is how long a parcel can be that is to share a frame with those just before it. It is 0 if none has gone before.
+func (l *Link) Room() int {
+	if t := l.train(); t != nil && len(t.cars) > 0 {
+		return max(1, l.medium().room()-carFraming)
+	}
+	return 0
 }
 
 // missesTrain reports whether the turn's frame has begun, and cannot take the link's next packet, with that parcel or none.

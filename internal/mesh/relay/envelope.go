@@ -43,11 +43,15 @@ func (p *Packet) plainSize() int {
 
 // size is the most that the packet needs in a parcel.
 func (t *phrases) size(p *Packet) int {
-	size, unsealed := p.plainSize(), p.thin && p.Unsealed // a radio's short frame must not go half empty
-	if unsealed || t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
+	if p.thin { // a radio's frame must not go half empty
+		var space [link.MaxPacket]byte
+		return len((&speller{phrases: t, p: p, roomy: true, dry: true}).packet(space[:0]))
+	}
+	size := p.plainSize()
+	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
 		size -= plainAddress - 2
 	}
-	if unsealed || p.direct || t.ours[addresses].known(maphash.Comparable(phraseSeed, p.To)) {
+	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.To)) {
 		size -= plainAddress - 2
 	}
 	if t.ours[heads].known(maphash.Bytes(phraseSeed, p.Payload[:p.Head])) {
@@ -72,6 +76,7 @@ type speller struct {
 	p         *Packet
 	now, life time.Duration
 	roomy     bool // it has room for spare options, and to give new numbers
+	dry       bool // it only measures, and gives none
 }
 
 func (w *speller) packet(b []byte) []byte {
@@ -111,6 +116,10 @@ func (w *speller) payload(b []byte) []byte {
 
 // code appends a phrase's code, or else plain. It reports whether the text must follow, and whether that has a number.
 func (w *speller) code(b []byte, sort int, hash uint64, plain int) (_ []byte, spell, numbered bool) {
+	if w.dry {
+		number, known := w.ours[sort].peek(hash)
+		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(number)), !known, true
+	}
 	switch number, known := w.ours[sort].use(hash, w.now, w.life); {
 	case known:
 		return binary.AppendUvarint(b, firstPhraseCode+2*uint64(number)), false, true

@@ -47,7 +47,7 @@ func (r *Relay) stopsAtGate(now time.Duration, slot int, p *Packet) bool {
 	}
 	stops := c.stopped && !p.Urgent && (p.Repeat || p.Kind == Signal)
 	if !stops {
-		c.answerBy = now + min(answerAcross+2*r.wait(slot), 2*longestQuiet)
+		c.answerBy = now + min(answerAcross+2*r.wait(slot)+port.friendsWait, 2*longestQuiet)
 	}
 	port.noteCrosser(now, flowOf(p), c)
 	return stops

@@ -42,6 +42,9 @@ func (t *traffic) note(now, leisure time.Duration, p *Packet) {
 // leisureUntil is how long all that waits for a link may do so, or 0.
 func (p *port) leisureUntil(leisure time.Duration) (until time.Duration) {
 	signals := p.lanes[signalLane].packets
+	if len(signals) == 0 {
+		signals = p.lanes[receiptLane].packets
+	}
 	if len(signals) < p.ready || p.ready == 0 {
 		return 0
 	}

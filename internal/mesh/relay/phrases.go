@@ -111,6 +111,14 @@ func (n *numbering) known(hash uint64) bool {
 	return place != 0 && n.ring[place].known
 }
 
+// peek is like use, and changes nothing. For a phrase that has no number, it returns the highest.
+func (n *numbering) peek(hash uint64) (number int, known bool) {
+	if place := n.place(hash); place != 0 {
+		return int(place) - 1, n.ring[place].known
+	}
+	return mostPhrases - 1, false
+}
+
 // use returns the number of the phrase with that hash, or -1 if all are taken.
 func (n *numbering) use(hash uint64, now, life time.Duration) (number int, known bool) {
 	if n.ring == nil {
