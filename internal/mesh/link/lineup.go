@@ -30,6 +30,14 @@ type station = byte
 
 func stationOf(id wire.ID) station { return byte(id >> 8) }
 
+// stationBeside is a node's station, as it and one friend see it. If those two have the same and the channel to themselves,
+// the higher ID takes the next.
+func (m *medium) stationBeside(id, friend wire.ID) station {
+	return stationOf(id) + wire.Bit(stationOf(id) == stationOf(friend) && id > friend && m.stations() <= 2, 1)
+}
+
+func (l *Link) station(m *medium) station { return m.stationBeside(l.ID, l.set.id) }
+
 const (
 	// A line of so many may not end soon, so a node that awaits an answer keeps its place in it.
 	longLine = 3
@@ -128,7 +136,7 @@ func (u *lineup) isFirst(frame []byte) bool {
 // awaitsTurn reports whether an answer is not late, since the friend is in line and has yet to have its turns.
 // The first may have had no room for it.
 func (l *Link) awaitsTurn(now time.Duration, m *medium, f *flight) bool {
-	return l.turns.friends-f.friendsTurns < 2 && slices.Contains(m.lineup.waiting, stationOf(l.ID)) &&
+	return l.turns.friends-f.friendsTurns < 2 && slices.Contains(m.lineup.waiting, l.station(m)) &&
 		now < min(f.sentAt+m.patience(), m.quietSince()+m.round())
 }
 
@@ -146,7 +154,7 @@ func (s *Set) hearLineup(m *medium, frame []byte) {
 	t, err := readTrain(frame)
 	u.run = 0
 	for l := range s.All() {
-		if len(t.lineup) > 0 && stationOf(l.ID) == t.lineup[0] && !bytes.HasPrefix(t.lineup[1:], t.lineup[:1]) {
+		if len(t.lineup) > 0 && l.station(m) == t.lineup[0] && !bytes.HasPrefix(t.lineup[1:], t.lineup[:1]) {
 			l.turns.friends++
 		}
 	}
