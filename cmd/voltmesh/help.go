@@ -54,7 +54,7 @@ Control characters are escaped, so use --json for the exact body. --follow outla
 --exec runs its command in sh for each message, in order. The input is the body, or with --json the whole
 object. These variables are set: VOLTMESH_ID, VOLTMESH_FROM, VOLTMESH_FROM_PERSON, VOLTMESH_PERSON,
 VOLTMESH_ROLE, VOLTMESH_TYPE, VOLTMESH_REPLY_TO, VOLTMESH_ASK, VOLTMESH_URGENT, VOLTMESH_RECOVERED,
-VOLTMESH_AGE_S and VOLTMESH_AGE_IS, which is empty, at_least or estimated.
+VOLTMESH_MUTED, VOLTMESH_AGE_S and VOLTMESH_AGE_IS, which is empty, at_least or estimated.
 If the command fails, inbox exits 1 and the mail stays. With --set-aside, a message for which it exits
 1 to 125 is saved as JSON and acknowledged instead.
 

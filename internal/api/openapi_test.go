@@ -25,6 +25,7 @@ import (
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/invite"
+	"harborline.example/voltmesh/internal/apps/mute"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -157,6 +158,9 @@ var (
 		"outcomes":           append([]error{mail.ErrBadCursor, &mail.LostPlace{Cursor: "c"}}, ofMail...),
 		"inbox":              append([]error{mail.ErrBadCursor, &mail.LostPlace{Cursor: "c"}, mail.ErrDiskFull, readers.ErrNoSuchReader, readers.ErrNoRoom}, ofMail...),
 		"removeReader":       append([]error{readers.ErrNoSuchReader, mail.ErrDiskFull}, ofMail...),
+		"muted":              ofMail,
+		"mute":               append([]error{mute.ErrNoRoom}, ofAChange...),
+		"unmute":             ofAChange,
 		"ackRead":            append([]error{mail.ErrDiskFull}, ofMail...),
 		"ack":                append([]error{mail.ErrBadCursor, mail.ErrDiskFull, readers.ErrNoSuchReader}, ofMail...),
 	}

@@ -32,3 +32,9 @@ const (
 	// PageSettings says whether conversations are kept, and the like.
 	PageSettings
 )
+
+// The tables of what a home does from its page.
+const (
+	// Muted has the names whose mail does not ring.
+	Muted TableID = 32 + iota
+)

@@ -58,7 +58,7 @@ func (i Item) title() string {
 	what, from := "Message", i.From
 	if i.Kind == "bulletin" {
 		what = "Bulletin"
-	} else if i.Urgent {
+	} else if i.Urgent && !i.Muted { // a rule in a mail program may ring for that word
 		what = "Urgent message"
 	}
 	if whom := cmp.Or(i.Person, i.Role); whom != "" {
@@ -66,6 +66,9 @@ func (i Item) title() string {
 	}
 	if i.FromPerson != "" {
 		from = i.FromPerson + "@" + from
+	}
+	if i.Muted {
+		from += " (muted)"
 	}
 	if i.Recovered {
 		from += " (recovered)"
@@ -89,7 +92,7 @@ const mostShown = 4000
 
 // Notification leaves out what does not fit one. Its id has the form of ntfy's, and is the same each time.
 func (i Item) Notification(topic string) Notification {
-	const usual, highest = 3, 5
+	const silent, usual, highest = 1, 3, 5
 	sum := sha256.Sum256([]byte(i.ID))
 	n := Notification{base32.StdEncoding.EncodeToString(sum[:])[:12], i.sentAt().Unix(), "message", topic, i.title(), i.Text, usual}
 	switch {
@@ -100,7 +103,9 @@ func (i Item) Notification(topic string) Notification {
 	case strings.TrimSpace(i.Text) == "":
 		n.Message = "(empty)"
 	}
-	if i.Urgent {
+	if i.Muted {
+		n.Priority = silent
+	} else if i.Urgent {
 		n.Priority = highest
 	}
 	return n

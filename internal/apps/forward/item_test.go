@@ -12,3 +12,10 @@ func TestATitleNamesThePersonWhoWasWrittenTo(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAMutedMessageRingsNoPhone(t *testing.T) {
+	n := OfMessage(client.Message{From: "home-1", Body: []byte("help"), Urgent: true, Muted: true}).Notification("mail")
+	if n.Priority != 1 || n.Title != "Message from home-1 (muted)" || n.Message != "help" {
+		t.Errorf("it is %+v", n)
+	}
+}

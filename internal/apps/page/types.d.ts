@@ -36,6 +36,7 @@ export interface ConversationPage {
   full: boolean;
   drops_soon?: boolean;
   urgent_waiting?: Entry[];
+  muted?: string[];
   trouble: string;
 }
 

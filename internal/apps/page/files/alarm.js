@@ -1,7 +1,7 @@
 // Tells of urgent mail and calls for help that nobody has read, in whatever section or conversation is open.
 
 /** @import { Entry } from "../types.js" */
-import { allUnread, book } from "./book.js";
+import { allUnread, book, mutedBy } from "./book.js";
 import { make, onSubmit, part, update } from "./dom.js";
 import { previewOf, textOf } from "./words.js";
 
@@ -33,7 +33,7 @@ export function noteCalls(calls) {
 }
 
 /** @param {Entry} message */
-export const isPressing = (message) => message.urgent || calling.has(message.id);
+export const isPressing = (message) => (message.urgent || calling.has(message.id)) && !mutedBy(message.with);
 
 /** A sound is due as soon as the browser allows one. */
 let owed = false;
@@ -76,7 +76,7 @@ export function showAlarm() {
       make("span", { dir: "auto" }, previewOf(message, 200)),
     );
   // What waits for room is in no conversation yet, so the bar is the only place that shows it.
-  const shown = new Set([...(oldest ? [oldest] : []), ...book.urgentWaiting.slice(-waitingShown)]);
+  const shown = new Set([...(oldest ? [oldest] : []), ...book.urgentWaiting.filter(isPressing).slice(-waitingShown)]);
   const toTally = (/** @type {Call} */ { word, from }) =>
     make("a", { href: "#/alerts" }, make("b", {}, `${word}: ${from}${andMore(unseenCalls)}`));
   update(part("alarm"), ...[...shown].map(link), ...unseenCalls.slice(0, 1).map(toTally));

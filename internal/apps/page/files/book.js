@@ -21,6 +21,8 @@ export const book = {
   urgentWaiting: [],
   /** @type {Entry[]} each sender's newest urgent message in the inbox, for a node that keeps no conversations */
   urgentUnkept: [],
+  /** @type {string[]} the names whose mail does not ring */
+  muted: [],
   /** @type {Map<string, Entry[]>} by the other node, the one with the newest message last */
   threads: new Map(),
 };
@@ -108,6 +110,7 @@ export async function followBook(changed) {
       unread: page.unread,
       full: page.full,
       urgentWaiting: page.urgent_waiting ?? [],
+      muted: page.muted ?? [],
     });
     warn("book", page.trouble && `New messages may not show here, because the node cannot save them: ${page.trouble}`);
     warn("full", page.full ? "Unread messages fill this page, so newer ones wait in the node's inbox. Read these to make room." : "");
@@ -128,6 +131,12 @@ export async function followBook(changed) {
 
 /** @returns {Entry[]} the messages that no device has shown */
 export const allUnread = () => [...book.threads.values()].flat().filter((message) => message.unread);
+
+/**
+ * Returns the muted name that covers an address, if any. A node's covers its people.
+ * @param {string} address
+ */
+export const mutedBy = (address) => [address.replace(/.*@/, ""), address].find((name) => book.muted.includes(name));
 
 /** @param {string} id */
 export const sentMessage = (id) => messages.get(`sent ${id}`);

@@ -4,7 +4,7 @@
 /** @import { Draft } from "./drafts.js" */
 import { isPressing, showTitle } from "./alarm.js";
 import { parseName } from "./api.js";
-import { allUnread, book, isFailure, markAllRead } from "./book.js";
+import { allUnread, book, isFailure, markAllRead, mutedBy } from "./book.js";
 import { count, find, make, onSubmit, part, update } from "./dom.js";
 import { drafts, madeAt } from "./drafts.js";
 import { outbox } from "./outbox.js";
@@ -31,7 +31,7 @@ function summarize(name, unsent, query) {
   return {
     name,
     listed: name.includes(query) || found !== undefined,
-    rank: urgent ? 3 : unread.length > 0 ? 2 : draftLeads ? 1 : 0,
+    rank: urgent ? 3 : unread.length > 0 && !mutedBy(name) ? 2 : draftLeads ? 1 : 0,
     shown: found ?? urgent ?? unread.at(-1) ?? last,
     draft: draftLeads && !found ? draft : undefined,
     found,
@@ -44,7 +44,7 @@ function summarize(name, unsent, query) {
 /** @param {ReturnType<typeof summarize>} summary */
 function peerRow({ name, shown, draft, found, urgent, unread, failed }) {
   const [tone, state] = draft ? describeDraft(draft) : shown?.kind === "sent" ? describe(shown, outbox.get(shown.id)) : [];
-  const marks = [];
+  const marks = mutedBy(name) ? [make("span", { class: "quiet" }, "Muted")] : [];
   if (failed > 0) marks.push(make("b", { class: "quiet bad" }, `${failed} failed`));
   if (unread > 0) marks.push(make("span", { class: "badge" }, `${urgent ? "Urgent · " : ""}${unread} new`));
   else if (state && !(failed > 0 && tone === "bad")) marks.push(make("span", { class: `quiet ${tone}` }, state));

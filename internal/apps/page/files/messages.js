@@ -12,6 +12,7 @@ import { attempt, button, count, explain, find, make, onSubmit, part, update } f
 import { cancelDraft, draftEvents, drafts, forget, lastCursor, replaced, save, send } from "./drafts.js";
 import { showList } from "./list.js";
 import { breakable, startOf } from "./long.js";
+import { showMuting } from "./muting.js";
 import { outbox, outboxIsWhole } from "./outbox.js";
 import { attachment, isFile, isPhoto, shrink } from "./photos.js";
 import { readSoFar, watchReading, whollyInView } from "./reading.js";
@@ -334,6 +335,7 @@ export function showMessages(name) {
     attempt("compose", () => {});
   }
   showAlarm();
+  showMuting(peer);
   part("thread").hidden = !peer;
   part("no-thread").hidden = !!peer;
   if (peer) {

@@ -3,7 +3,7 @@
 /** @import { Alert, Entry, Recipient } from "../types.js" */
 import { alarm, noteCalls } from "./alarm.js";
 import { call } from "./api.js";
-import { book } from "./book.js";
+import { book, mutedBy } from "./book.js";
 import { caseless } from "./choices.js";
 import { count, make } from "./dom.js";
 
@@ -89,13 +89,13 @@ let shown = new Set();
  * @param {Entry[]} unread from before those were fetched, so that they count all of it
  */
 export function ringForHelp(alerts, unread) {
-  const latest = new Map(unread.map((message) => [message.with.replace(/.*@/, ""), message]));
+  const latest = new Map(unread.filter((message) => !mutedBy(message.with)).map((message) => [message.with.replace(/.*@/, ""), message]));
   const calls = alerts.flatMap((alert) => {
     const { id, ask = [], recipients = [] } = alert;
     return recipients.flatMap((each) => {
       const word = inDoubt(ask, each) ? doubtWord : each.answer !== ask[0] && each.answer;
       const message = latest.get(each.to);
-      const heeded = word && (isOpen(alert) || (message && !each.wrote_since));
+      const heeded = word && !mutedBy(each.to) && (isOpen(alert) || (message && !each.wrote_since));
       return heeded ? [{ key: `${id} ${each.to} ${word} ${each.wrote_since}`, from: each.to, word, id: message?.id }] : [];
     });
   });

@@ -1,0 +1,51 @@
+// A clinic mutes a home that floods it.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { browser, complaints, goTo, inspect, listen, open, phone, see, voltmesh } from "./rig.js";
+
+after(async () => {
+  await browser.close();
+  assert.deepEqual(complaints, []);
+});
+
+const clinic = await open("clinic", phone);
+clinic.on("dialog", (dialog) => dialog.accept());
+const rang = () => clinic.locator("body.rang").count();
+
+test("a muted name has no red bar before the conversations are started", async () => {
+  await voltmesh("home-1", ["send", "clinic", "first", "--urgent", "--wait"]);
+  await see(clinic, "#alarm a", "home-1");
+  await voltmesh("clinic", ["mute", "Home-1"]);
+  await clinic.locator("#alarm a").waitFor({ state: "detached" });
+  await see(clinic, "#in-inbox", /^The inbox holds 1 message/);
+  await voltmesh("clinic", ["unmute", "home-1"]);
+  await see(clinic, "#alarm a", "home-1");
+});
+
+test("a name that the page mutes is kept and counted, and another still rings", async () => {
+  await clinic.getByRole("button", { name: "Start" }).click();
+  await clinic.locator("#peers a").click();
+  await clinic.getByRole("button", { name: "Mute", exact: true }).click();
+  await see(clinic, "#peer-muted", "home-1 does not ring");
+  await inspect(clinic, "muted-thread");
+  await clinic.locator("#peers a[aria-current] .badge").waitFor({ state: "detached" });
+  await clinic.locator("#back").click();
+  await listen(clinic);
+  for (const text of ["a", "b", "c"]) await voltmesh("home-1", ["send", "clinic", text, "--urgent", "--wait"]);
+  await see(clinic, "#peers a", "home-1", "Muted", "3 new");
+  assert.deepEqual([await rang(), await clinic.locator("#alarm a").count(), await clinic.title()], [0, 0, "(3) Voltmesh"]);
+
+  await voltmesh("home-2", ["send", "clinic", "chest pain", "--urgent", "--wait"]);
+  await see(clinic, "#alarm a", /^Urgent: home-2chest pain$/);
+  assert.equal(await rang(), 1);
+  await inspect(clinic, "muted-list");
+  assert.equal(await voltmesh("clinic", ["mute"]), "home-1");
+});
+
+test("the muted names are listed, and one that is unmuted has the red bar again", async () => {
+  await goTo(clinic, "This node");
+  await clinic.getByRole("button", { name: "Unmute home-1" }).click();
+  await see(clinic, "#alarm a", "and 3 more");
+  await clinic.locator("#muted").waitFor({ state: "hidden" });
+});
