@@ -74,7 +74,7 @@ func searchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&seeds, "seeds", 1000, "how many seeds to run")
 	flags.Uint64Var(&from, "from", 1, "the first `seed`")
-	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends, alerts, couriers, apps, flood or roles")
+	flags.TextVar(&aim, "aim", search.AtAll, "the `part` to be hardest on: network, mail, history, limits, all of those in turn, links, disks, friends, alerts, couriers, apps, flood, roles or office")
 	flags.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "seeds to run at once, which never affects a result")
 	addUnaskedFlag(cmd, &unasked)
 	addGroupsFlag(cmd, &groups)

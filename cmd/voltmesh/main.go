@@ -26,7 +26,7 @@ func main() {
 		personal(sendCommand()), personal(sentCommand()), personal(cancelCommand()), personal(outboxCommand()), personal(inboxCommand()),
 		personal(muteCommand()), personal(unmuteCommand()),
 		withPersonal("remove", readerCommands()), bulletinCommand(), bulletinsCommand(),
-		statusCommand(), traceCommand(), tallyCommand(), personCommands(), tokenCommands(), wifiCommands(), networkCommands())
+		statusCommand(), traceCommand(), healthCommand(), tallyCommand(), personCommands(), tokenCommands(), wifiCommands(), networkCommands())
 	root.PersistentFlags().String("dir", "",
 		"the node's folder (default $VOLTMESH_DIR, ~/.voltmesh or the package's "+serviceDir+"), or for \"network\" the authority's (default ~/.voltmesh-authority)")
 	root.MarkPersistentFlagDirname("dir")

@@ -16,6 +16,7 @@ import (
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
+	"harborline.example/voltmesh/internal/mesh/health"
 )
 
 // ErrStopping is a Backend's answer to a call that it did not begin, because the node is stopping.
@@ -47,6 +48,7 @@ var causes = []struct {
 	{mail.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},
 	{mail.ErrNotAwaited, http.StatusConflict, "not_awaited", 0},
 	{mail.ErrInDoubt, http.StatusInternalServerError, "result_unknown", 0},
+	{health.ErrNotAllowed, http.StatusForbidden, "forbidden", 0},
 	{bulletin.ErrNotAllowed, http.StatusForbidden, "forbidden", 0},
 	{bulletin.ErrBadOffer, http.StatusBadRequest, "bad_request", 0},
 	{bulletin.ErrKeyReused, http.StatusBadRequest, "key_reused", 0},

@@ -32,6 +32,7 @@ import (
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
+	"harborline.example/voltmesh/internal/mesh/health"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -103,6 +104,13 @@ func (f *fake) Bulletins(string) (bulletin.Page, error) {
 
 var anInvitation = client.Invitation{Name: "clinic-17", State: client.InvitationSent}
 
+func (f *fake) BeginSweep([]identity.Name, time.Duration) (health.Progress, error) {
+	return f.Sweep(false)
+}
+func (f *fake) Sweep(bool) (health.Progress, error) {
+	return health.Progress{Number: 0x5c01d2a7, Nodes: []health.Node{{Name: "a"}, {Name: "b", State: health.Answered, Report: &health.Report{Warnings: []string{"cut_off"}}}}}, f.err
+}
+
 func (f *fake) SetAddress(string) error { return f.err }
 func (f *fake) LikelyAddress() string   { return "" }
 func (f *fake) Invitations() ([]client.Invitation, error) {
@@ -146,6 +154,8 @@ var (
 		"eraseConversations": ofAChange,
 		"sendBulletin":       {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.ErrKeyReused, bulletin.ErrTooMany, bulletin.TooSoon(1)},
 		"withdrawBulletin":   {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.TooSoon(1)},
+		"beginSweep":         append([]error{health.ErrNotAllowed}, ofMail...),
+		"sweep":              ofMail,
 		"bulletins":          {bulletin.ErrBadCursor},
 		"invite":             {invite.ErrRefused, mail.ErrDiskFull},
 		"accept":             {invite.ErrRefused, invite.ErrNone, mail.ErrDiskFull},

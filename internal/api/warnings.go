@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/mail"
@@ -14,7 +15,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing", "person_lost"}
+var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "cut_off", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing", "person_lost"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -57,6 +58,9 @@ func (s Status) Warnings() []client.Warning {
 	}
 	if !linked {
 		warn("no_link", "no friend is connected, so no mail comes or goes")
+	} else if r := s.Node.Reach; r.CutOff() {
+		warn("cut_off", fmt.Sprintf("this node has been cut off from most of the network since %s ago, and reaches about %d of %d nodes; "+
+			"mail among those flows, and other mail waits", s.cutOffFor().Round(time.Second), r.Nodes, r.Usual))
 	}
 	// With a friend up, the newest batch lacks its copies only for a moment.
 	if (m.Closed == nil || m.Closed.HalfOpen) && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {
@@ -80,6 +84,14 @@ func (s Status) Warnings() []client.Warning {
 		warn("forward_failing", "these forwards fail, so their mail is kept and tried again: "+strings.Join(s.Unforwarded, ", "))
 	}
 	return warnings
+}
+
+// cutOffFor is 0 only if the node is not.
+func (s Status) cutOffFor() time.Duration {
+	if !s.Node.Reach.CutOff() {
+		return 0
+	}
+	return max(time.Second, s.Uptime-s.Node.Reach.CutAt)
 }
 
 // explainConflicts speaks of the node's own name if that is among them, since its owner must then act.

@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/directory"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -22,6 +23,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"cloned":            {Node: node.Status{Mail: mail.Status{Closed: &mail.Closed{Cloned: true}}}},
 		"catching_up":       {Node: node.Status{Mail: mail.Status{Closed: behind}}},
 		"name_conflict":     {Node: node.Status{Conflicts: []identity.Name{"smith"}}},
+		"cut_off":           {Node: node.Status{Reach: directory.Reach{Nodes: 4, Usual: 24}}},
 		"disk_failing":      {Store: client.StoreStatus{Error: "read-only"}},
 		"disk_full":         {Node: node.Status{Mail: mail.Status{DiskFull: true}}},
 		"in_memory":         {Store: client.StoreStatus{InMemory: true}},

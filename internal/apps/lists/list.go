@@ -39,7 +39,7 @@ const (
 // Empty rows, comments that begin with #, and a title above the header are left out. What can be read in two ways
 // is a mistake, and a mistake names its line.
 func ParseList(text string) (names []identity.Name, _ error) {
-	text = lineEnds.Replace(strings.TrimPrefix(text, "\ufeff"))
+	text = plainText(text)
 	seen := map[identity.Name]bool{}
 	err := eachCell(text, func(cell string) error {
 		name, err := identity.ParseName(unquote(cell))
@@ -57,13 +57,21 @@ func ParseList(text string) (names []identity.Name, _ error) {
 	return names, err
 }
 
-// eachCell visits the cells that should hold a name.
-func eachCell(text string, visit func(string) error) error {
-	lines := strings.Split(text, "\n")
+func plainText(text string) string { return lineEnds.Replace(strings.TrimPrefix(text, "\ufeff")) }
+
+// headerRow returns the line on which a table's header begins, or -1.
+func headerRow(lines []string) int {
 	head := slices.IndexFunc(lines, func(line string) bool { return header.MatchString(line) && !comment(line) })
 	if head > 0 {
 		head = startOfRow(lines, head)
 	}
+	return head
+}
+
+// eachCell visits the cells that should hold a name.
+func eachCell(text string, visit func(string) error) error {
+	lines := strings.Split(text, "\n")
+	head := headerRow(lines)
 	for i, line := range lines {
 		if i == head {
 			return eachOfColumn(strings.Join(lines[i:], "\n"), i+1, visit)

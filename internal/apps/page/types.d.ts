@@ -56,6 +56,7 @@ export interface Status {
   network: string;
   version: string;
   uptime_s: number;
+  cut_off_s: number;
   friends: Link[];
   warnings: { code: string; text: string }[];
   mail: {

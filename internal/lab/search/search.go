@@ -86,8 +86,12 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	if t.Aim == AtRoles {
 		options.Programs = callers.Start
 	}
+	watch := office{Result: &result, dice: newDice(t.Seed + 1)}
+	if t.Aim == AtOffice {
+		options.Volunteers, options.Programs, watch.node = volunteers, watch.start, watch.dice.IntN(len(s.Nodes))
+	}
 	net, err := sim.FromScenario(s, options)
-	if callers.Net = net; err == nil {
+	if callers.Net, watch.net = net, net; err == nil {
 		h = net.RunScenario()
 		result.Report, err = check.Judge(s, h)
 	}
@@ -108,6 +112,9 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	}
 	for _, f := range findings {
 		result.found(f.Harm, f.Kind, f.What)
+	}
+	if t.Aim == AtOffice && len(result.Problems) == 0 {
+		watch.finish()
 	}
 	if *result.Report.SettleS >= report.Never {
 		result.found(report.Late, "unsettled", fmt.Sprintf("the cold start had not settled after %s", sim.SettleLimit))

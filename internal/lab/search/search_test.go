@@ -45,6 +45,14 @@ func TestAQuickSliceOfTheApplications(t *testing.T) {
 	}
 }
 
+func TestAQuickSliceOfTheOffice(t *testing.T) {
+	Seeds(1, quickSeeds/10, AtOffice, runtime.GOMAXPROCS(0), func(r Result) {
+		if fails(r) {
+			t.Error(r)
+		}
+	})
+}
+
 // Mail that is late or waits is left to the tests of each aim, since the known issues have some of that.
 func TestNoAimFindsALossOrAWrongAnswer(t *testing.T) {
 	long.Test(t)

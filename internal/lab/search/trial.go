@@ -28,6 +28,7 @@ const (
 	AtApps                // calls to the applications, under the faults of AtMail, AtHistory, AtDisks or AtFriends; likewise
 	AtFlood               // a lost disk beside friends that stay dark, so that its node is half open; likewise
 	AtRoles               // letters to a role, under the faults of AtFlood, AtMail, AtHistory or AtDisks; likewise
+	AtOffice              // volunteers' homes and an office's questions, under the faults of AtNetwork, AtMail, AtHistory or AtDisks; likewise
 )
 
 // From this seed on, AtAll gives every second eight seeds to AtLimits. The earlier ones keep what they stand for.
@@ -36,7 +37,7 @@ const firstWideSeed = 10_000_000
 // From this seed on, every third has its directory divided into groups, as a large network has.
 const firstGroupedSeed = 1_000_000_000
 
-var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers", "apps", "flood", "roles"}
+var aimNames = []string{"all", "network", "mail", "history", "limits", "links", "disks", "friends", "alerts", "couriers", "apps", "flood", "roles", "office"}
 
 func (a Aim) String() string { return aimNames[a] }
 
@@ -95,6 +96,8 @@ func aimedTrial(seed uint64, aim Aim) Trial {
 		return floodTrial(seed)
 	case AtRoles:
 		return rolesTrial(seed)
+	case AtOffice:
+		return officeTrial(seed)
 	case AtCouriers:
 		return couriersTrial(seed)
 	case AtAll:

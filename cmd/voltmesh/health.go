@@ -1,0 +1,230 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/api"
+	"harborline.example/voltmesh/internal/apps/lists"
+	"harborline.example/voltmesh/internal/host/folder"
+)
+
+func healthCommand() *cobra.Command {
+	var file, htmlFile, patience string
+	var asJSON bool
+	cmd := leaf("health", "Ask every name of a list how it is", 0, 0, online(func(ctx context.Context, c *client.Client, _ []string) error {
+		most, err := api.ParseDuration(patience)
+		if err != nil {
+			return fmt.Errorf("--for %.80q is not a duration, such as 30s or 1h", patience)
+		} else if file == "" {
+			return errors.New(`give --names, a file such as "voltmesh network list" prints`)
+		}
+		text, err := folder.ReadText(file)
+		if err != nil {
+			return err
+		}
+		names, err := lists.ParseList(text)
+		if err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		}
+		sweep, err := awaitSweep(ctx, c, oneALine(names), most)
+		if err != nil {
+			return err
+		}
+		o := newOverview(sweep, lists.Towns(text, names))
+		if asJSON {
+			err = sayJSON(o)
+		} else {
+			err = sayTable(o.rows())
+		}
+		if htmlFile != "" {
+			err = errors.Join(err, os.WriteFile(htmlFile, []byte(o.page(time.Now())), 0o600))
+		}
+		if o.Waiting > 0 {
+			note("Names behind slow radios take longer. To hear from all, give a longer --for.")
+		}
+		if err == nil && o.Silent+o.Warning > 0 {
+			err = fmt.Errorf("%d silent, and %d with warnings", o.Silent, o.Warning)
+		}
+		return err
+	}))
+	cmd.Flags().StringVar(&file, "names", "", "the `FILE` of names: one a line, or a table with the columns \"node\" and \"town\"")
+	cmd.Flags().StringVar(&htmlFile, "html", "", "also write a page with a picture to this `FILE`")
+	cmd.Flags().StringVar(&patience, "for", api.UsualSweep.String(), "how long to wait for names behind slow radios")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print all of it as JSON")
+	return cmd
+}
+
+// awaitSweep shows the progress. If it is interrupted, it returns what is known by then.
+func awaitSweep(ctx context.Context, c *client.Client, list string, most time.Duration) (client.Sweep, error) {
+	const poll, progressGap = 100 * time.Millisecond, 2 * time.Second
+	waiting, stop := signal.NotifyContext(ctx, os.Interrupt)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, most+answerTimeout)
+	defer cancel()
+	sweep, err := c.BeginSweep(ctx, list, most)
+	for shownAt, shown := time.Now(), ""; err == nil && !sweep.Over && waiting.Err() == nil; sweep, err = c.Sweep(ctx, sweep.ID, false) {
+		if line := tallyOf(sweep.Answered, sweep.Silent, sweep.Waiting); line != shown && time.Since(shownAt) >= progressGap {
+			note("%3.0f s: %s", sweep.TookS, line)
+			shownAt, shown = time.Now(), line
+		}
+		time.Sleep(poll)
+	}
+	if stop(); err != nil {
+		return sweep, err
+	}
+	return c.Sweep(ctx, sweep.ID, true)
+}
+
+func tallyOf(answered, silent, waiting int) string {
+	return fmt.Sprintf("%d answered, %d silent, %d waiting", answered, silent, waiting)
+}
+
+// An overview is a sweep with all that can be said of its names together.
+type overview struct {
+	client.Sweep
+	Warning  int            `json:"warning"`
+	Towns    []*town        `json:"towns"`
+	Versions map[string]int `json:"versions"`
+
+	versions, codes []string       // in the order of the list
+	counts          map[string]int // of each warning's code
+}
+
+type town struct {
+	Name   string `json:"name"`
+	Names  int    `json:"names"`
+	Silent int    `json:"silent"`
+	// Together says that so many are silent that they most likely have one cause, such as a bridge or the power.
+	Together bool `json:"silent_together"`
+
+	nodes []client.NodeHealth
+}
+
+func newOverview(sweep client.Sweep, townOf map[string]string) overview {
+	o, towns := overview{Sweep: sweep, Versions: map[string]int{}, counts: map[string]int{}}, map[string]*town{}
+	for _, n := range sweep.Nodes {
+		t := towns[townOf[n.Name]]
+		if t == nil {
+			t = &town{Name: townOf[n.Name]}
+			towns[t.Name], o.Towns = t, append(o.Towns, t)
+		}
+		if t.Names, t.nodes = t.Names+1, append(t.nodes, n); n.State == client.NodeSilent {
+			t.Silent++
+		} else if len(n.Warnings) > 0 {
+			o.Warning++
+		}
+		for _, code := range n.Warnings {
+			if o.counts[cell(code)]++; o.counts[cell(code)] == 1 {
+				o.codes = append(o.codes, cell(code))
+			}
+		}
+		t.Together = t.Silent >= 2 && 2*t.Silent >= t.Names
+		if v := versionOf(n); n.Answered {
+			if o.Versions[v]++; o.Versions[v] == 1 {
+				o.versions = append(o.versions, v)
+			}
+		}
+	}
+	return o
+}
+
+// versionOf leaves out the compiler and the processor.
+func versionOf(n client.NodeHealth) string {
+	if n.State == client.NodeEarlier {
+		return "0c78beb7 or earlier"
+	}
+	release, _, _ := strings.Cut(n.Version, " ")
+	return cell(release)
+}
+
+func cell(text string) string { return printable(strings.ReplaceAll(text, "\t", " "), " ") }
+
+// weaknesses are no warnings, but show where the next storm will hurt.
+var weaknesses = []struct {
+	words string
+	of    func(client.NodeHealth) bool
+}{
+	{"one friend", func(n client.NodeHealth) bool { return n.FriendsUp == 1 }},
+	{"full link", func(n client.NodeHealth) bool { return n.FullLinks > 0 }},
+}
+
+func remarksOn(n client.NodeHealth) (remarks []string) {
+	for _, code := range n.Warnings {
+		remarks = append(remarks, cell(code))
+	}
+	for _, w := range weaknesses {
+		if n.State == client.NodeAnswered && w.of(n) {
+			remarks = append(remarks, w.words)
+		}
+	}
+	return remarks
+}
+
+var healthTitles = []string{"NAME", "STATE", "FRIENDS UP", "VERSION", "REMARKS"}
+
+func cellsOf(n client.NodeHealth) []string {
+	friends := either(n.State == client.NodeAnswered, fmt.Sprint(n.FriendsUp, " of ", n.Friends), "-")
+	return []string{n.Name, either(n.Answered, "up", string(n.State)), friends, cmp.Or(versionOf(n), "-"), strings.Join(remarksOn(n), ", ")}
+}
+
+// listed leaves the nodes that are well out of a long list.
+func (o overview) listed(n client.NodeHealth) bool {
+	const long = 200
+	return len(o.Nodes) <= long || !n.Answered || len(remarksOn(n)) > 0
+}
+
+// findings are pairs of a topic and a text.
+func (o overview) findings() (all [][2]string) {
+	add := func(topic, format string, args ...any) {
+		all = append(all, [2]string{topic, fmt.Sprintf(format, args...)})
+	}
+	add("names", "%s; %d with warnings", tallyOf(o.Answered, o.Silent, o.Waiting), o.Warning)
+	for _, t := range o.Towns {
+		if t.Together {
+			add("silent together", "%s: %d of %d", cell(t.Name), t.Silent, t.Names)
+		}
+	}
+	for _, code := range o.codes {
+		add("warning", "%s: %d", code, o.counts[code])
+	}
+	for _, w := range weaknesses {
+		count := 0
+		for _, n := range o.Nodes {
+			if n.State == client.NodeAnswered && w.of(n) {
+				count++
+			}
+		}
+		if count > 0 {
+			add(w.words, "%d", count)
+		}
+	}
+	for _, v := range o.versions {
+		add("version", "%s: %d", v, o.Versions[v])
+	}
+	return all
+}
+
+// rows end in the findings, which a terminal then still shows.
+func (o overview) rows() []string {
+	rows := []string{strings.Join(healthTitles, "\t")}
+	for _, n := range o.Nodes {
+		if o.listed(n) {
+			rows = append(rows, strings.Join(cellsOf(n), "\t"))
+		}
+	}
+	rows = append(rows, "")
+	for _, f := range o.findings() {
+		rows = append(rows, f[0]+"\t"+f[1])
+	}
+	return rows
+}

@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mesh/health"
+	"harborline.example/voltmesh/internal/node"
+)
+
+var _ node.HealthTeller = host{}
+
+// HealthAsked answers in an event of its own, since the warnings need the node. That passes on only a few questions at a time.
+func (h host) HealthAsked() {
+	go func() {
+		status, err := h.d.Status()
+		if err != nil {
+			return
+		}
+		report := health.Report{Version: status.Version, Uptime: status.Uptime}
+		for _, w := range status.Warnings() {
+			report.Warnings = append(report.Warnings, w.Code)
+		}
+		h.d.read(func(now time.Duration) error {
+			h.d.node.TellHealth(now, report)
+			return nil
+		})
+	}()
+}
+
+// The methods below are the part of [api.Backend] for sweeps.
+
+func (d *daemon) BeginSweep(names []identity.Name, most time.Duration) (p health.Progress, err error) {
+	err = d.read(func(now time.Duration) error {
+		err := d.node.Health().Begin(now, now+most, names)
+		p = d.node.Health().Progress(now, false)
+		return err
+	})
+	return p, err
+}
+
+func (d *daemon) Sweep(withNodes bool) (p health.Progress, err error) {
+	err = d.read(func(now time.Duration) error {
+		p = d.node.Health().Progress(now, withNodes)
+		return nil
+	})
+	return p, err
+}

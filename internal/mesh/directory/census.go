@@ -1,0 +1,96 @@
+package directory
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mesh/relay"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A node is cut off if it reaches at most half as many nodes as it has known. Many landmarks show that number by their ranks.
+// Few are too rough a sample: one home that is switched off could pass for a third of the network. A landmark then counts
+// the names in its book.
+const (
+	// Books follow a change of the fields within this time, so it is asked at each check until then.
+	booksFollow = 30 * time.Second
+	// censusGap covers the changes that no field of this node shows.
+	censusGap   = 2 * time.Minute
+	censusBytes = 250 // with its answer and their acknowledgements
+	censusShare = 200 // of a slow way
+	// A network that stays small for this long has shrunk.
+	usualMemory = 30 * 24 * time.Hour
+)
+
+// Reach is about how many nodes are joined to this one. It is the zero value if the node cannot tell.
+type Reach struct {
+	Nodes, Usual int
+	CutAt        time.Duration // about when it was cut off, if it is
+}
+
+// CutOff reports whether most of the network is out of reach.
+func (r Reach) CutOff() bool { return r.Nodes > 0 && 2*r.Nodes <= r.Usual }
+
+type census struct {
+	Reach
+	fields             uint64 // a digest
+	changedAt, askedAt time.Duration
+	asked              wire.ID // the landmark that has yet to answer
+}
+
+// Reach is what CheckReach has last found.
+func (d *Directory) Reach() Reach { return d.census.Reach }
+
+// CheckReach is to be called every few seconds, by a driver that shows the Reach to someone. Nothing else depends on it.
+func (d *Directory) CheckReach(now time.Duration) {
+	c, near := &d.census, d.anchoring.nearLandmarks()
+	if fields := d.digest + uint64(d.relay.Fields.Len()); fields != c.fields {
+		c.fields, c.changedAt = fields, now
+	}
+	switch {
+	case d.inStub(): // slow radios lead out, and it hears only a few landmarks
+		c.Nodes = 0
+	case len(d.landmarks) >= sizeSample:
+		c.note(now, int(estimateSize(d.landmarks)))
+	case len(near) == 0:
+	case now >= c.askedAt+d.airtime(near[0], censusBytes*censusShare) && (c.askedAt < c.changedAt+booksFollow || now >= c.askedAt+censusGap):
+		if c.asked == near[0] { // it may run 0c78beb7
+			near = near[min(1, len(near)-1):]
+		}
+		c.asked, c.askedAt = near[0], now
+		d.anchoring.ask(now, c.asked, message{verb: verbCensus})
+	}
+}
+
+func (c *census) note(now time.Duration, reached int) {
+	if !c.CutOff() { // if it now is, that most likely began as the fields changed
+		c.CutAt = max(c.changedAt, now-booksFollow)
+	}
+	if c.Nodes = reached; reached > c.Usual || now >= c.CutAt+usualMemory {
+		c.Usual = reached
+	}
+}
+
+func (d *Directory) hearCount(now time.Duration, m message) {
+	if c := &d.census; m.subject == c.asked && m.number > 0 {
+		c.asked = 0
+		c.note(now, int(min(m.number, largestSize)))
+	}
+}
+
+// answerCensus is silent while the book is being filled, or is that of a large network, whose nodes need not ask.
+func (b *book) answerCensus(now time.Duration, to relay.Address) {
+	if b.inStub() || len(b.landmarks) >= 2*sizeSample || !b.copier.bookFilled() {
+		return
+	}
+	listed := map[wire.ID]bool{b.id: true}
+	for _, p := range b.pages {
+		if b.inReach(p.landmark) {
+			for _, l := range p.latestLines() {
+				if l.listing().present() {
+					listed[l.id()] = true
+				}
+			}
+		}
+	}
+	b.send(now, to, message{verb: verbCount, subject: b.relay.Landmark, number: uint64(len(listed)) << b.group.depth})
+}
