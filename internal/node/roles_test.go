@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -192,6 +193,56 @@ func TestAKeyWhoseFirstTryMayBeLostNeedsEveryMembersRefusal(t *testing.T) {
 	}
 }
 
+func TestAMessageThatExpiredAtOneMemberGoesToNoOther(t *testing.T) {
+	for seed := range uint64(4) {
+		net, offer := townWithNurse(t, seed), toNurse("a")
+		if seed >= 2 { // it then fails with no member
+			loseHomeAndItsCopies(net)
+		}
+		members := []identity.Name{"first", "second", "third"}
+		for _, name := range members {
+			net.Kill(name)
+		}
+		offer.Deadline = 5 * time.Second
+		first := net.Send("home", offer)
+		net.Run(10 * time.Second)
+		for _, name := range members {
+			net.Start(name)
+		}
+		net.Run(time.Minute)
+		expired := stateAtHome(net, first.ID).Reason == mail.Expired
+		appoint(t, net, 2, identity.Role{Members: []identity.Name{"third", "second", "first"}})
+		loseHomeAndItsCopies(net)
+		net.Send("home", toNurse("a"))
+		if net.Run(time.Minute); !expired || stateAtHome(net, first.ID).Reason != mail.Expired || lettersAtClinics(net) > 0 {
+			t.Errorf("seed %d: %v, and then %+v", seed, expired, stateAtHome(net, first.ID))
+		}
+	}
+}
+
+func TestMailToARolePassesAMemberThatCannotWrite(t *testing.T) {
+	for seed := range uint64(4) {
+		net := townWithNurse(t, seed)
+		spoil := []func(identity.Name, bool){net.SetDiskFull, net.SetDiskFailing}[seed/2]
+		servedBy(t, net, toNurse(""), "first", time.Second)
+		spoil("first", true)
+		net.Send("third", offer("first", 100)) // only a write shows that a disk fails
+		net.Run(10 * time.Second)
+		servedBy(t, net, toNurse(""), "second", 10*time.Second)
+
+		spoil("second", true)
+		spoil("third", true)
+		waiting := net.Send("home", toNurse(""))
+		net.Run(time.Minute)
+		for _, name := range []identity.Name{"first", "second", "third"} {
+			spoil(name, false)
+		}
+		if net.Run(time.Minute); stateAtHome(net, waiting.ID).State != mail.Delivered {
+			t.Errorf("seed %d: it waits for %v", seed, waitsAtHome(net))
+		}
+	}
+}
+
 func TestMailThatComesBeforeARolesNoticeGoesOnOrFails(t *testing.T) {
 	net := townOfClinics(t, sim.Options{Seed: 1, Check: true}, 5*ms, 10_000)
 	keyed, keyless := net.Send("home", mail.Offer{To: nurse, IdempotencyKey: "a"}), net.Send("home", mail.Offer{To: nurse})
@@ -240,5 +291,32 @@ func TestLimitAnImageSendsALetterToAnotherMember(t *testing.T) {
 	net.Run(time.Minute)
 	if first, second := net.Inbox("first"), net.Inbox("second"); len(first) != 1 || len(second) != 1 || first[0].ID != second[0].ID {
 		t.Errorf("the members have %d and %d letters", len(first), len(second))
+	}
+}
+
+// More letters fail at once than a cursor has names for. Those must not push out the name of one that is about to be listed again.
+func TestLettersThatFailAfterALossRepeatNoEarlierFailure(t *testing.T) {
+	net := townWithNurse(t, 0)
+	for _, name := range []identity.Name{"first", "second", "third"} {
+		net.Kill(name)
+	}
+	for range 2 * feed.MostNames {
+		net.Send("home", toNurse(""))
+	}
+	direct := net.Send("home", mail.Offer{To: "first", Deadline: 20 * time.Second})
+	net.Run(10 * time.Second)
+	net.Kill("mast")
+	net.Kill("hub")
+	net.Run(time.Minute)
+	net.Kill("home")
+	net.Wipe("home")
+	net.Wipe("mast")
+	for _, name := range []identity.Name{"home", "mast", "hub"} {
+		net.Start(name)
+	}
+	net.Run(time.Minute)
+	all := net.Outcomes("home")
+	if others := slices.DeleteFunc(slices.Clone(all), func(o sim.Outcome) bool { return o.ID == direct.ID }); len(others) != 2*feed.MostNames || len(all) != len(others)+1 {
+		t.Errorf("of %d outcomes, %d are of the role's letters", len(all), len(others))
 	}
 }

@@ -166,11 +166,9 @@ func (j *judge) judgeStates(l *letter) {
 	}
 }
 
-// failureMayBeLost reports whether a key was repeated after its sender lost the disk that had its outcome, and a friend's too.
+// failureMayBeLost reports whether a key was repeated after its sender lost the disk that had its outcome, and a member its refusal.
 func (j *judge) failureMayBeLost(l *letter, failed, arrived time.Duration) bool {
-	lost := failed < arrived && j.lostDisk(l.from, failed, l.last) && slices.ContainsFunc(j.Scenario.Edges()[l.from], func(e scenario.Edge) bool {
-		return j.lostDisk(e.Friend, l.first, arrived) || j.struck(l.from, failed, l.last, func(a scenario.Action) bool { return a == scenario.GiveUp })
-	})
+	lost := failed < arrived && j.lostDisk(l.from, failed, l.last) && j.someMember(func(v int) bool { return j.lostDisk(v, l.first, arrived) })
 	j.counts.DoneAlone += int(wire.Bit(lost, 1))
 	return lost
 }

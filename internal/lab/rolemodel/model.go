@@ -1,4 +1,5 @@
 // Package rolemodel checks how letters to a role go from member to member, by visiting every state of a small system.
+// It has their numbers and their order, which the roles of floodmodel leave out.
 //
 // Each member's rules are those of mailmodel. Here it takes a letter that is above its last, unless it knows or has barred the
 // key, or has lost history since the letter left. Whatever was sent may arrive at any later time, or never, and any member
@@ -17,6 +18,7 @@ const (
 	pollInDoubt                    // so does a letter of which later records may be lost
 	failInDoubt                    // and that one is never sent again
 	barFirst                       // a member that only lacks a letter may still get it
+	heedEnds                       // a message that a member has refused for good goes to no other
 	distrustLosses                 // the bar of a member that has lost history does not show that such a letter never arrived
 )
 
@@ -31,7 +33,8 @@ const (
 	messages = 2
 	members  = 2
 	numbers  = 5
-	nobody   = members // the role's own queue
+	nobody   = members     // the role's own queue
+	forGood  = numbers + 1 // the bar of a refusal
 )
 
 // A letter is what the sender's log has under one number. Number 0 is none.
@@ -150,7 +153,7 @@ func (m *model) steps(s state) {
 				l.with = nobody
 			}
 			s.offers++
-			s.turns[key], s.expired = s.offers, s.expired&^(1<<key) // a key of which every record is lost counts as new
+			s.turns[key] = s.offers
 			s.write(l)
 		})
 	}
@@ -205,20 +208,26 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		step(to.knows&key != 0, func(s *state) { s.log[n].done = true })
 		step(l.left && s.bodies[n].era != to.era && to.took&key == 0, func(s *state) { s.log[n].left, s.log[n].tied = false, m.without != stayTied })
 		step(l.lapsed && to.knows&key == 0 && (!l.left || s.bodies[n].era == to.era), func(s *state) {
-			s.members[l.with].bars[l.key] = numbers
+			s.members[l.with].bars[l.key] = forGood
 			expire(s)
 		})
 		return
 	}
-	all := true
+	all, ended := true, false
 	for i, to := range s.members {
 		step(to.knows&key != 0, func(s *state) { s.log[n].done = true })
-		step(to.knows&key == 0, func(s *state) { s.members[i].bars[l.key] = max(to.bars[l.key], s.made) })
-		barred := to.bars[l.key] >= s.made || m.without == barFirst
+		upTo := s.made
+		if l.lapsed {
+			upTo = forGood
+		}
+		step(to.knows&key == 0, func(s *state) { s.members[i].bars[l.key] = max(to.bars[l.key], upTo) })
+		barred := to.bars[l.key] >= upTo || m.without == barFirst
+		ended = ended || to.bars[l.key] == forGood && m.without != heedEnds
 		all = all && barred && to.knows&key == 0 && (!l.doubted || to.era == 0 || m.without == distrustLosses)
 	}
 	step(all && l.lapsed, expire)
-	step(all && !l.lapsed, func(s *state) { s.log[n].astray = false })
+	step(ended && !l.lapsed, func(s *state) { s.log[n].lapsed = true })
+	step(all && !ended && !l.lapsed, func(s *state) { s.log[n].astray = false })
 }
 
 func (m *model) lose(s *state) {

@@ -126,31 +126,44 @@ func (h *hunt) advance(now time.Duration) (next time.Duration) {
 		from, others = h.silentAt, slices.DeleteFunc(members, func(name identity.Name) bool { return name == h.member })
 	}
 	h.probe(now, others)
-	if due := from + memberPatience<<min(h.moves, mostDoublings); now < due {
+	if due := from + h.patience(); now < due {
 		return due
 	}
 	if i := slices.IndexFunc(h.probes, func(p *Query) bool { return p.answered && takesMail(p.message.to.queue) }); i >= 0 {
 		h.move(now, h.probes[i].To)
 	}
+	if q := h.o.queueOf(h.member); h.holdsBack(now, q) && h.silentAt != 0 {
+		return h.silentAt + 2*h.patience()
+	} else if q.lacksRoom() {
+		h.o.queues.Hasten(q, now)
+	}
 	return wire.Never
 }
 
-func takesMail(q *queue) bool { return !q.path.Silent() && !q.full && !q.claimant.waits() }
+func (h *hunt) patience() time.Duration { return memberPatience << min(h.moves, mostDoublings) }
+
+// holdsBack reports whether no letter may leave yet for a member that has no room, since it would have to stay there. If the others
+// are no better, one goes all the same, as it may fit.
+func (h *hunt) holdsBack(now time.Duration, q *queue) bool {
+	return q.lacksRoom() && len(h.handed) > 0 && q.to.name == h.member && (h.silentAt == 0 || now < h.silentAt+2*h.patience())
+}
+
+func takesMail(q *queue) bool { return !q.path.Silent() && !q.lacksRoom() && !q.claimant.waits() }
+
+func (q *queue) lacksRoom() bool { return q.full || q.noSpace }
 
 // probe has just those members asked for an answer, in that order.
 func (h *hunt) probe(now time.Duration, members []identity.Name) {
 	if slices.EqualFunc(h.probes, members, func(p *Query, name identity.Name) bool { return p.To == name }) {
 		return
 	}
-	h.o.withdrawAll(h.probes)
+	h.o.withdrawAll(h.probes...)
 	if h.probes = nil; len(members) == 0 || !h.o.log.Room(maillog.Small, 0) {
 		return
 	}
 	number := h.o.log.Append(now, h.handed[0].encodePosting()).Mark // a query needs a number that no letter has
 	for _, name := range members {
-		query := &Query{To: name, Number: number, Heard: func(time.Duration, bool) {}}
-		h.probes = append(h.probes, query)
-		h.o.askPromptly(now, query)
+		h.probes = append(h.probes, h.o.askPromptly(now, name, number))
 	}
 }
 

@@ -43,12 +43,13 @@ func (o *Outbox) mayRepeatForAuthor(m *message, read *feed.Trail) bool {
 }
 
 // noteListed keeps a cursor's names true. A possible repeat drops no name, as that may be of the very next lapse.
-func (o *Outbox) noteListed(m *message, series int, repeat bool, lapsed *feed.Names) {
+// Nor does any lapse while the reader has had some that the log has lost, since those may be listed again.
+func (o *Outbox) noteListed(m *message, series int, repeat bool, c *feed.Cursor, lapsed *feed.Names) {
 	switch {
 	case series == finals && lapsed.Empty(): // spares most outcomes a hash
 	case series == finals:
 		lapsed.Remove(o.nameOf(m))
-	case repeat:
+	case repeat || !c[lapses].KnownFrom(o.log, none):
 		lapsed.AddIfRoom(o.log, o.nameOf(m))
 	default:
 		lapsed.Add(o.log, o.nameOf(m))

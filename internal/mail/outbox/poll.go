@@ -10,19 +10,26 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// A poll asks every member of a role, and every former one, to bar a letter in the role's own queue: see [letter.Item.Bar].
-// One member is enough to show that the letter has arrived, but it takes all to show that it has not. It is then free, or
-// expired if it has failed.
+// A poll asks every member of a role, and every former one, about a letter in the role's own queue. One member is enough to
+// show that the letter has arrived, but it takes all to show that it has not. It is then free, or expired if it has failed.
 type poll struct {
 	letter  *message
-	queries []*Query
-	answers []pollAnswer // for each of those
+	failed  bool // as the poll began
+	ballots []ballot
 }
 
-type pollAnswer byte
+// A ballot is one member's part. Its bar stops the tries so far, and lets a later one pass: see [letter.Item.Bar]. So the end of a
+// message needs a refusal of its own, or a sender that has lost the outcome would deliver what it had called expired.
+type ballot struct {
+	bar    *Query
+	end    *Query // a cancel if the letter has failed; otherwise it asks whether the member has had one
+	answer barAnswer
+}
+
+type barAnswer byte
 
 const (
-	unanswered pollAnswer = iota
+	unanswered barAnswer = iota
 	hasBarred
 	takenUncopied // it must be asked again
 	mayHaveHad
@@ -39,7 +46,7 @@ func (h *hunt) polled() (names []identity.Name, someRevoked bool) {
 	return slices.DeleteFunc(slices.Clone(names), h.o.Self.Notices.Revoked), slices.ContainsFunc(names, h.o.Self.Notices.Revoked)
 }
 
-// advancePolls ends those that have their answers or ask the wrong names, and begins others.
+// advancePolls ends those that have their answers or ask the wrong question, and begins others.
 func (h *hunt) advancePolls(now time.Duration) {
 	o, q := h.o, h.o.queueOf(h.role)
 	if len(h.polls) == 0 && (q == nil || q.empty()) {
@@ -47,12 +54,13 @@ func (h *hunt) advancePolls(now time.Duration) {
 	}
 	names, someRevoked := h.polled()
 	h.polls = slices.DeleteFunc(h.polls, func(p *poll) bool {
-		current := slices.EqualFunc(p.queries, names, func(query *Query, name identity.Name) bool { return query.To == name })
-		over := p.letter.final != nil || !current || p.conclude(now, o, someRevoked)
-		if over {
-			o.withdrawAll(p.queries)
+		if !p.outdated(names) && !p.conclude(now, o, someRevoked) {
+			return false
 		}
-		return over
+		for _, b := range p.ballots {
+			o.withdrawAll(b.bar, b.end)
+		}
+		return true
 	})
 	if q == nil || !o.roles.isRole(h.role) || !o.HasNotices(now) {
 		return
@@ -68,51 +76,83 @@ func (h *hunt) advancePolls(now time.Duration) {
 }
 
 func newPoll(now time.Duration, o *Outbox, m *message, names []identity.Name) *poll {
-	p := &poll{letter: m, answers: make([]pollAnswer, len(names))}
+	p := &poll{letter: m, failed: !m.pending(), ballots: make([]ballot, len(names))}
 	m.posting = astray
-	above := o.log.Append(now, m.encodePosting()).Mark // all the numbers that the letter has had
+	// The bar is above all the numbers that the letter has had, and does not cover the other query.
+	bar, end := o.log.Append(now, m.encodePosting()).Mark, o.log.Append(now, m.encodePosting()).Mark
+	ask := func(to identity.Name, number mark.Mark) *Query {
+		query := o.askPromptly(now, to, number)
+		query.message.tag, query.message.fingerprint = m.tag, m.fingerprint
+		return query
+	}
 	for i, name := range names {
-		query := &Query{To: name, Number: above, Owed: Owed{Since: m.place()}, Accepted: m.accepted}
-		query.Heard = func(_ time.Duration, barred bool) { p.answers[i] = p.judge(query, barred, p.answers[i]) }
-		p.queries = append(p.queries, query)
-		o.askPromptly(now, query)
-		query.message.tag, query.message.fingerprint, query.message.bar = m.tag, m.fingerprint, true
+		b := &p.ballots[i]
+		b.bar, b.end = ask(name, bar), ask(name, end)
+		b.bar.message.bar, b.bar.message.accepted, b.bar.Since = true, m.accepted, m.place()
+		if b.bar.Heard = func(_ time.Duration, barred bool) { b.hear(m, barred) }; p.failed {
+			b.end.message.lapse = &event{}
+		}
 	}
 	return p
 }
 
-// judge takes a member's latest answer. If the letter may have left, only a member that has never lost history can rule it out.
-func (p *poll) judge(query *Query, barred bool, before pollAnswer) pollAnswer {
-	m := p.letter
+// outdated also goes for a poll whose cancel later mail has passed, so that the member has noted nothing.
+func (p *poll) outdated(names []identity.Name) bool {
+	return p.letter.final != nil || p.failed == p.letter.pending() || !slices.EqualFunc(p.ballots, names, func(b ballot, name identity.Name) bool {
+		return b.bar.To == name && !(p.failed && b.end.verdict == letter.Forgotten)
+	})
+}
+
+// hear takes a member's latest answer. If the letter may have left, only a member that has never lost history can rule it out.
+func (b *ballot) hear(m *message, barred bool) {
 	switch {
-	case m.unsettled == nil, before == hasTaken:
-		return before
-	case query.verdict == letter.Taken:
-		return hasTaken
-	case query.verdict == letter.Uncopied:
-		return takenUncopied
-	case barred && before <= hasBarred && m.receipt.None() && (!m.left || query.message.to.era == mark.FirstTerm(0)):
-		return hasBarred
+	case m.unsettled == nil, b.answer == hasTaken:
+	case b.bar.verdict == letter.Taken:
+		b.answer = hasTaken
+	case b.bar.verdict == letter.Uncopied:
+		b.answer = takenUncopied
+	case barred && b.answer <= hasBarred && m.receipt.None() && (!m.left || b.bar.message.to.era == mark.FirstTerm(0)):
+		b.answer = hasBarred
+	default:
+		b.answer = mayHaveHad
 	}
-	return mayHaveHad
+}
+
+// ended reports whether the member has refused the message for good.
+func (b ballot) ended() bool {
+	return b.end.verdict == letter.Refused || b.end.verdict == letter.Stopped
+}
+
+// complete takes whether the letter has failed.
+func (b ballot) complete(failed bool) bool {
+	switch b.end.verdict {
+	case 0, letter.OtherEra, letter.Stopped:
+		return false
+	case letter.Missing:
+		return !failed && (b.answer == hasBarred || b.answer == mayHaveHad)
+	}
+	return b.answer == hasBarred || b.answer == mayHaveHad
 }
 
 // conclude reports whether the answers were enough.
 func (p *poll) conclude(now time.Duration, o *Outbox, someRevoked bool) bool {
-	m, taker := p.letter, slices.Index(p.answers, hasTaken)
-	switch {
+	m := p.letter
+	some := func(such func(ballot) bool) bool { return slices.ContainsFunc(p.ballots, such) }
+	switch taker := slices.IndexFunc(p.ballots, func(b ballot) bool { return b.answer == hasTaken }); {
 	case !o.log.Room(maillog.Small, 0):
 		return false
 	case taker >= 0:
-		p.settle(now, o, letter.Taken, p.queries[taker].message.to)
-	case slices.Contains(p.answers, unanswered), slices.Contains(p.answers, takenUncopied):
+		p.settle(now, o, letter.Taken, p.ballots[taker].bar.message.to)
+	case !p.failed && some(ballot.ended): // it repeats a message that had failed
+		o.lapse(now, m)
+	case some(func(b ballot) bool { return !b.complete(p.failed) }):
 		return false
-	case slices.Contains(p.answers, mayHaveHad), m.left && someRevoked:
+	case some(func(b ballot) bool { return b.answer == mayHaveHad || b.end.verdict == letter.Unknown }), m.left && someRevoked:
 		p.settle(now, o, letter.Unknown, m.to)
-	case m.pending():
-		m.posting = free
-	default:
+	case p.failed:
 		p.settle(now, o, letter.Refused, m.to)
+	default:
+		m.posting = free
 	}
 	return true
 }
@@ -129,14 +169,16 @@ func (p *poll) settle(now time.Duration, o *Outbox, verdict letter.Verdict, unde
 }
 
 // askPromptly sends a query that a client is waiting for.
-func (o *Outbox) askPromptly(now time.Duration, query *Query) {
+func (o *Outbox) askPromptly(now time.Duration, to identity.Name, number mark.Mark) *Query {
+	query := &Query{To: to, Number: number, Heard: func(time.Duration, bool) {}}
 	Door{o}.Ask(now, query)
 	q := query.message.to.queue
 	q.prompt = true
 	q.tryAgain(now)
+	return query
 }
 
-func (o *Outbox) withdrawAll(queries []*Query) {
+func (o *Outbox) withdrawAll(queries ...*Query) {
 	for _, query := range queries {
 		Door{o}.Withdraw(query)
 	}

@@ -24,7 +24,7 @@ type Query struct {
 
 	message  *message
 	answered bool
-	verdict  letter.Verdict // of the last report on a bar
+	verdict  letter.Verdict // of the last report
 }
 
 // Ask begins to send a query.
@@ -67,7 +67,7 @@ func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Ans
 		return
 	}
 	query := q.queries[i]
-	if query.answered = true; !query.message.bar {
+	if query.answered, query.verdict = true, report.Verdict; !query.message.bar {
 		query.Heard(now, false)
 		return
 	}

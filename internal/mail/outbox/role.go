@@ -21,7 +21,7 @@ import (
 //   - One that may have left with no record of it is sent nowhere until every member has refused it. See poll.go.
 //
 // The role's own name has a queue too, which sends nothing. It has the letters that are with no member.
-// internal/lab/rolemodel checks these rules.
+// internal/lab/floodmodel checks these rules for one letter, and internal/lab/rolemodel with the order of several.
 
 // A posting says which members may have a letter to a role, besides one that it is known to have left for.
 type posting byte
@@ -118,6 +118,12 @@ func (s *switchboard) add(m *message) {
 	if m.role != "" {
 		s.hunt(m.role).add(m)
 	}
+}
+
+// holdsBack reports whether a letter must not leave for its member yet.
+func (s *switchboard) holdsBack(now time.Duration, m *message) bool {
+	h := s.find(m.role)
+	return h != nil && m.movable() && h.holdsBack(now, m.to.queue)
 }
 
 // tie is for a letter that is about to count as never having left, though it has.
