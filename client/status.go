@@ -48,11 +48,12 @@ type FriendStatus struct {
 	Loss     float64 `json:"loss"`     // one way
 	Length   float64 `json:"length"`   // in nepers
 	Queued   int     `json:"queued"`
-	Deaths   uint64  `json:"deaths"`    // times that the link left the circuit
-	Trouble  string  `json:"trouble"`   // what is known to be wrong with the link, or empty
-	Down     string  `json:"down"`      // what is known of why it is down, or empty if it is up
-	DownS    float64 `json:"down_s"`    // since it was last up; 0 if it is up, or has not been since the start
-	OtherKey bool    `json:"other_key"` // it is down, and calls with keys that do not match
+	Deaths   uint64  `json:"deaths"`            // times that the link left the circuit
+	Trouble  string  `json:"trouble"`           // what is known to be wrong with the link, or empty
+	Down     string  `json:"down"`              // what is known of why it is down, or empty if it is up
+	DownS    float64 `json:"down_s"`            // since it was last up; 0 if it is up, or has not been since the start
+	OtherKey bool    `json:"other_key"`         // it is down, and calls with keys that do not match
+	Outdated bool    `json:"outdated,omitzero"` // it runs an earlier release, which passes on no notices of roles and volunteers
 }
 
 // MailStatus describes the mailbox. Its counts of messages are 0 while it is closed, and of new mail while it is half open.

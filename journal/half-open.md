@@ -1,6 +1,6 @@
 # The half-open node, and roles
 
-[The model](../internal/lab/floodmodel/README.md) has the 14 rules, which are cited here by number. The half-open node is built, and roles are only designed.
+[The model](../internal/lab/floodmodel/README.md) has the 14 rules, which are cited here by number. The half-open node is built, and so are [roles](roles.md).
 Figures are from the simulator, unless they name real processes.
 
 ## The problem

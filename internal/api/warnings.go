@@ -15,7 +15,7 @@ import (
 const nearlyFull = 0.8
 
 // warningCodes are all that Warnings can give.
-var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "cut_off", "one_copy", "friend_silent", "not_listening", "forward_failing", "folder_failing", "person_lost"}
+var warningCodes = []string{"cloned", "catching_up", "name_conflict", "disk_failing", "disk_full", "in_memory", "inbox_full", "inbox_nearly_full", "reader_stuck", "no_link", "cut_off", "one_copy", "friend_silent", "friend_outdated", "not_listening", "forward_failing", "folder_failing", "person_lost"}
 
 // Warnings says what the node's owner should know or do, the gravest first. The status, the page, the metrics and
 // the log all take them from here.
@@ -72,6 +72,10 @@ func (s Status) Warnings() []client.Warning {
 	if len(m.MuteFriends) > 0 {
 		warn("friend_silent", "these friends are connected, but say nothing of this node's copies: "+strings.Join(convert(m.MuteFriends, nameJSON), ", ")+
 			"; failed mail to this node stays unconfirmed until you mend their disks or remove them; if all mail waits, restart them")
+	}
+	if outdated := slices.DeleteFunc(slices.Clone(s.Node.Friends), func(f node.FriendStatus) bool { return !f.Outdated }); len(outdated) > 0 {
+		warn("friend_outdated", "these friends run an earlier release, which neither learns of the network's roles and volunteers nor passes their notices on: "+
+			strings.Join(convert(outdated, func(f node.FriendStatus) string { return string(f.Name) }), ", ")+"; have them upgraded")
 	}
 	if len(s.LostPeople) > 0 {
 		warn("person_lost", "mail has come back for people whom this node no longer lists, and waits as "+strings.Join(s.LostPeople, ", ")+

@@ -31,6 +31,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		"inbox_nearly_full": {Node: node.Status{Mail: mail.Status{InboxUsed: 0.8}}},
 		"reader_stuck":      {Readers: []readers.State{{Backlog: mail.Backlog{Waited: readers.StuckAfter}}}},
 		"friend_silent":     {Node: node.Status{Mail: mail.Status{MuteFriends: []identity.Name{"farm-3"}}}},
+		"friend_outdated":   {Node: node.Status{Friends: []node.FriendStatus{{Name: "farm-3", Up: true, Outdated: true}}}},
 		"forward_failing":   {Unforwarded: []string{"phone"}},
 		"folder_failing":    {Unsound: []string{"reading the tokens"}},
 		"person_lost":       {LostPeople: []string{"lost-3f09c2a1b7"}},
@@ -44,7 +45,7 @@ func TestEachWarningIsInTheStatusAndTheMetrics(t *testing.T) {
 		if code == "one_copy" {
 			want = "no_link one_copy"
 		} else if code != "no_link" {
-			f.status.Node.Friends = []node.FriendStatus{{Up: true}}
+			f.status.Node.Friends = append(f.status.Node.Friends, node.FriendStatus{Up: true})
 		}
 		codes := convert(statusJSON(f.status).Warnings, func(w client.Warning) string { return w.Code })
 		metrics := record(f, http.MethodGet, "/metrics", "right", nil).Body.String()

@@ -92,6 +92,10 @@ func TestMailToARoleGoesToTheFirstMemberThatAnswers(t *testing.T) {
 		net.Run(30 * time.Second)
 		servedBy(t, net, toNurse(""), "first", 10*time.Second)
 
+		if slices.ContainsFunc(net.Node("hub").Status().Friends, func(f node.FriendStatus) bool { return f.Outdated }) {
+			t.Errorf("seed %d: a friend is taken for an earlier release", seed)
+		}
+
 		net.Start("second")
 		net.Kill("home")
 		net.Start("home")

@@ -43,7 +43,7 @@ func (n *Node) friendStatus() (friends []FriendStatus) {
 		friends = append(friends, FriendStatus{
 			Name: l.Friend.Name, Address: l.Address(), Up: l.State().InCircuit(), Delay: l.Delay(), Loss: l.Loss(),
 			Length: cable.Length + cable.Price, Queued: r.Queued(l.Slot), Deaths: l.Deaths, Trouble: l.Trouble(),
-			OtherKey: l.OtherKey(n.advancedAt),
+			OtherKey: l.OtherKey(n.advancedAt), Outdated: l.State().InCircuit() && r.SkipsDecrees(n.advancedAt, l.Slot),
 		})
 	}
 	return friends

@@ -41,12 +41,16 @@ type judge struct {
 	got    map[*letter][]arrival
 }
 
-// MayHoldUp reports whether a letter to the role may have been on its way from one node to another as that lost its disk.
+// MayHoldUp reports whether a letter to the role from one node may have been unsettled, or unread at another, as that lost its disk.
 // Like any other, it then holds up the later mail between them while that node is half open.
 func (s *Set) MayHoldUp(from, to int) bool {
 	return slices.ContainsFunc(s.Scenario.Faults, func(f scenario.Fault) bool {
 		return f.Action.LosesDisk() && f.Target == to && slices.Contains(s.everMembers(), s.name(to)) && slices.ContainsFunc(s.letters, func(l *letter) bool {
-			return l.from == from && l.first <= f.At && !slices.ContainsFunc(l.states, func(st state) bool { return st.at <= f.At && st.Reason != mail.Unconfirmed })
+			read := slices.ContainsFunc(s.arrivals, func(a arrival) bool { return a.letter == l && a.at <= f.At })
+			over := func(st state) bool {
+				return st.at <= f.At && st.Reason != mail.Unconfirmed && (read || st.ServedBy != s.name(to))
+			}
+			return l.from == from && l.first <= f.At && !slices.ContainsFunc(l.states, over)
 		})
 	})
 }

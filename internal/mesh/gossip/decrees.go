@@ -14,6 +14,11 @@ type decreePeer struct {
 // OfferDecree has a decree sent.
 func (p *Peer) OfferDecree(d identity.Decree) { p.decrees.owed = append(p.decrees.owed, d) }
 
+// ComparedDecrees reports whether this end has begun to compare them, and whether the friend has. One on 0c78beb7 never does.
+func (p *Peer) ComparedDecrees() (here, there bool) {
+	return p.decrees.sentDigest, p.decrees.heardDigest || p.decrees.heardBuckets
+}
+
 func decreeDigests(set *identity.Notices) (each digest) {
 	for _, d := range set.Decrees() {
 		each.add(d.Subject, d.Signature)

@@ -21,6 +21,7 @@ type gossiper struct {
 	gossip.Peer
 	unacknowledged int
 	wentLast       bool
+	lastAt         time.Duration
 }
 
 // gossipParcel is the Owner of such a parcel.
@@ -74,11 +75,20 @@ func (r *Relay) tellFriends(except int, offer func(*gossip.Peer)) {
 	}
 }
 
+// SkipsDecrees reports whether a friend has long left the digest of this node's decrees unanswered.
+func (r *Relay) SkipsDecrees(now time.Duration, slot int) bool {
+	const patience = 30 * time.Second
+	g := &r.ports[slot].gossip
+	here, there := g.ComparedDecrees()
+	return here && !there && g.unacknowledged == 0 && now > g.lastAt+patience+4*r.Links.At(slot).ExpectedDelay()
+}
+
 func (r *Relay) gossipDue(port *port) bool {
 	return port.gossip.unacknowledged < gossipWindow && port.gossip.Due(r.self.Notices)
 }
 
-func (r *Relay) nextGossip(port *port) link.Parcel {
+func (r *Relay) nextGossip(now time.Duration, port *port) link.Parcel {
+	port.gossip.lastAt = now
 	port.gossip.unacknowledged, port.gossip.wentLast = port.gossip.unacknowledged+1, true
 	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.self.Notices), Owner: gossipParcel{}}
 }

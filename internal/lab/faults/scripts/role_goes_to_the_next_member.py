@@ -4,7 +4,7 @@ A home writes to a role of two clinics, five letters a second, while the first i
 It then loses its own disk while the first is off, and writes once more with the command.
 
 Right: each letter that is written after a fault arrives within 10 s, at the member that its state names, once and in order.
-FAULT_CASE=old runs the second member and one of the two relays on the last release.
+FAULT_CASE=old runs the second member and one of the two relays on the last release. Their friends must then warn of just those.
 """
 import os
 import shutil
@@ -73,6 +73,13 @@ need(until(40, lambda: home.status().get("mail", {}).get("caught_up")) is not No
 home.cli("send", "duty-nurse", "after the loss")
 waits.append(until(10, lambda: b"after the loss" in second.inbox()))
 
-verdict(None not in waits and ordered and marked and got == sorted(served.items()),
+
+def outdated() -> list[str]:
+    texts = [w["text"] for w in hub.status()["warnings"] if w["code"] == "friend_outdated"]
+    return [node.name for node in nodes if texts and node.name in texts[0]]
+
+
+warned = until(45, lambda: outdated() == ([second.name, mast.name] if OLD else [])) is not None
+verdict(None not in waits and warned and ordered and marked and got == sorted(served.items()),
         f"letters took {waits} s after a kill, a return, a pause and the sender's lost disk; {len(got)} of {len(ids)} arrived, "
-        f"in order: {ordered}, with their role: {marked}, where their states say: {got == sorted(served.items())}")
+        f"in order: {ordered}, with their role: {marked}, where their states say: {got == sorted(served.items())}; warned of: {outdated()}")

@@ -1,0 +1,51 @@
+# Roles, as built
+
+A clinic's name ended with its box. A role is a name for an ordered list of nodes, and [the manual](../docs/roles.md) says what it does.
+[The design](half-open.md#roles) came with rules 12 to 14 of floodmodel, for one letter. [rolemodel](../internal/lab/rolemodel/model.go) adds numbers and order.
+
+## Where the logic lives
+
+| Option | Why, or why not |
+|---|---|
+| A layer above the outbox, as alerts are, with an ordinary letter for each try | Only reasoned. It needs its own outcomes, cursors, deadlines, cancels and erasure, since clients must see one message. |
+| **One letter that gets a new number in another member's queue** | Chosen. Letters for a full person already change their numbers and keep their ids, and a replay already drops the earlier twin. |
+
+Three types do it: `switchboard` is what the outbox calls, a `hunt` finds a role's member, and a `poll` asks all members about one letter.
+A member needs nothing new, since a bar, a cancel and a query by tag are all in 0c78beb7. The design had expected two new flags on the wire.
+
+## Failover
+
+Each letter begins at the first member, and nothing is remembered between letters. To remember the last choice would save a second, but mail would go on to the second member after the first is back, or probes would have to run while nothing waits.
+Moving rewrites the body, so only a portion of 256 letters or 128 KiB is with a member at a time.
+
+| From the offer to the inbox | Simulated, 5 ms links | Real processes, loopback |
+|---|---|---|
+| The first member is on | 62 to 82 ms | not timed |
+| It was just killed, or is paused | 1.6 to 1.9 s | 1.5 to 1.6 s |
+| Later letters | 1.07 s | not timed |
+| Its sender has just lost its disk | not timed | 1.9 to 2.0 s |
+
+On simulated links of 700 ms and 20 kbit/s, a letter takes 7.6 s to the first member, and 19 to 22 s to the second. The path's own timeout decides there.
+The 1 s of patience keeps one lost packet from sending a letter to the second member.
+
+## After a lost disk
+
+A letter whose later records may be lost could be with any member. To send it again after all have barred it breaks the order, as the model shows: a later letter, of which nothing is left, may have arrived.
+It could go if no member has taken anything later. But it would hold up all new mail to the role while one member is off, which is just what a flood brings. So it fails at once, and the poll finds its true outcome.
+
+A first build made every keyed letter of a replaced clinic wait for all members. Keys with the node's stamp ended that.
+
+## The limit: an image of the sender
+
+1. The sender accepts a letter while all members are off, and is switched off. It returns beside friend A and the first member. Friend B and the second member have drowned.
+2. The same, but an image was made before it was switched off. It ran on while A was off, sent the letter to the second member with a copy at B, and was put back from the image.
+
+Its disk, A and the first member are the same in both. In the first history the letter must go, as a path is up and each end has a friend. In the second it must not. Keeping more does not help, as only B and the second member saw anything.
+To wait for every friend or member after each restart would stop the role's mail in most storms, and an image whose `data/` is emptied is safe. So it goes. `TestLimitAnImageSendsALetterToAnotherMember` plays it. Nobody else has tried to refute this.
+
+## Wrong guesses
+
+- **A bar from every member is enough.** It cannot tell a message that had expired from one that never came, so a sender that had lost the outcome delivered it at another member. floodmodel had that rule, and my first model and judge excused it. Each member now gets a second query.
+- **A full member says so when asked.** It did only once a letter was waiting there, which had then left and could not move. Answers now carry `NoSpace`. That was simpler than to call a letter back, and works for a disk that cannot write a refusal. So no letter moves on after an `expired`, though the rules allow it.
+- **Letters that fail together disturb no others.** Over 32 of them after a loss pushed an older name out of a cursor, and that letter was listed as unconfirmed twice. Any such burst could do it. A cursor that has seen lost records now keeps its older names.
+- **The judge of other mail can ignore the role's.** A role's letter that is under way or unread at a member's loss holds up its sender's other mail there, as any letter does. That gave 12 false reports of lateness in 1,500 seeds. The search now drops those for just such pairs.
