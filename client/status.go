@@ -11,6 +11,7 @@ type Status struct {
 	Mail     MailStatus     `json:"mail"`
 	Store    StoreStatus    `json:"store"`
 	Readers  []ReaderStatus `json:"readers"`
+	Backups  []BackupNote   `json:"backups,omitempty"` // the latest 32, oldest first
 
 	Reach   int     `json:"reach"`     // about how many nodes are joined to this one, or 0 if it cannot tell
 	CutOffS float64 `json:"cut_off_s"` // for how long that has been at most half of the network, or 0

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
-	"golang.org/x/text/unicode/norm"
 
 	"harborline.example/voltmesh/internal/host/folder"
 )
@@ -65,7 +64,7 @@ func restoreCommand() *cobra.Command {
 		if !backup.Joined() {
 			note("- Get its certificate again: \"voltmesh init %s\" prints the same request as before.", backup.Name)
 		}
-		note("- Add every friend that it gained after the backup, since any of them may keep its mail.")
+		note("- Add any friend that it gained after the backup and that no other can reach. The rest come back by themselves.")
 		note("- Check the addresses in %s, and make sure that the old machine never runs again.", folder.SettingsFile)
 		return nil
 	})))
@@ -83,14 +82,13 @@ func withPassphrase(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// readPassphrase gives the same text however it was entered: keyboards differ in how they compose accents.
 func readPassphrase(cmd *cobra.Command, prompts ...string) (text string, err error) {
 	if file := cmd.Flag("passphrase-file"); file.Changed {
 		text, err = folder.ReadText(file.Value.String())
 	} else if text = os.Getenv(passphraseVariable); text == "" {
 		text, err = askSecret(prompts)
 	}
-	if text = norm.NFC.String(strings.TrimSpace(text)); err == nil && text == "" {
+	if text = folder.Passphrase(text); err == nil && text == "" {
 		err = errors.New("the passphrase is empty")
 	}
 	return text, err

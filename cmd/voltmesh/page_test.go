@@ -118,7 +118,9 @@ func browse(t *testing.T, file string, members map[string]*member, others ...pla
 	need(t, filepath.Join(pageDir, "node_modules/.bin/playwright-core"))
 	dirs, pids := map[string]string{}, map[string]int{}
 	for name, m := range members {
-		m.start()
+		if m.process == nil {
+			m.start()
+		}
 		dirs[name], pids[name] = m.dir, m.process.Process.Pid
 	}
 	for _, p := range others {

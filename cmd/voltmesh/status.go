@@ -70,6 +70,9 @@ func sayStatus(s client.Status) error {
 	for _, w := range s.Warnings {
 		rows = append(rows, "warning\t"+printable(w.Text, " "))
 	}
+	for _, b := range s.Backups {
+		rows = append(rows, fmt.Sprintf("backup\t%s, for %s at %s", b.At.Local().Format(time.DateTime), b.By, b.From))
+	}
 	if s.Store.Damage != "" {
 		rows = append(rows, "disk\twas found damaged at this start: "+printable(s.Store.Damage, " "))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/page"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 // anyone is what a route needs that takes no token.
@@ -72,6 +73,9 @@ func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
 		} else if !beginCall(r, c.Grant) {
 			return
 		}
+		if folder.IsOwners(c.Token) && inTheClear(r) {
+			s.overheard.note(c.Digest, s.backend.NoteOverheard)
+		}
 		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callerKey{}, c))
 		defer cancel()
 		defer context.AfterFunc(c.Life, cancel)()
@@ -87,6 +91,12 @@ func (c caller) allow(needs access.Rights) error {
 		return nil
 	case c.onWiFi && c.Grant == owner:
 		return refusal(http.StatusForbidden, "forbidden", `the node's own token is not taken on the Wi-Fi: make one with "voltmesh token add"`)
+	case needs == ownerAlone && c.Dormant:
+		return access.ErrDormant
+	case needs == ownerAlone && (c.Grant == owner || folder.IsOwners(c.Token)):
+		return nil
+	case needs == ownerAlone:
+		return refusal(http.StatusForbidden, "forbidden", "this is only for the node's own token, and for the browser that set the node up")
 	case c.onWiFi && needs == access.Admin|access.Friends && has&access.Friends == 0:
 		return refusal(http.StatusForbidden, "forbidden", "this is for the node's owner, and cannot be done on the Wi-Fi without the right friends")
 	case c.onWiFi && (needs&access.All == access.Admin && has == 0 || has == access.Admin):

@@ -171,6 +171,7 @@ var (
 		"muted":              ofMail,
 		"mute":               append([]error{mute.ErrNoRoom}, ofAChange...),
 		"unmute":             ofAChange,
+		"backUp":             ofAChange,
 		"ackRead":            append([]error{mail.ErrDiskFull}, ofMail...),
 		"ack":                append([]error{mail.ErrBadCursor, mail.ErrDiskFull, readers.ErrNoSuchReader}, ofMail...),
 	}

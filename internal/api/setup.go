@@ -10,12 +10,12 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
-
-	"golang.org/x/text/unicode/norm"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/page"
+	"harborline.example/voltmesh/internal/apps/spare"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -24,16 +24,25 @@ import (
 type setup struct {
 	folder.Setup
 	dir       string
-	overheard *atomic.Bool // the code has come without TLS
+	overheard *overheard
+	result    *SetupResult
+}
+
+// A SetupResult is what the node needs to know of its setup once that has ended.
+type SetupResult struct {
+	Restorer atomic.Pointer[access.Digest] // the token of the browser that has restored the node, if one has
+	Backup   atomic.Pointer[spare.Backup]  // the note of one that it gave as it joined
 }
 
 // NewSetupServer returns the server of such a node. It does nothing for a caller who lacks the code.
-func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, errorLog *log.Logger) *Server {
-	s, u := new(server), setup{settings, dir, new(atomic.Bool)}
+func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, errorLog *log.Logger, result *SetupResult) *Server {
+	s, u := new(server), setup{settings, dir, new(overheard), result}
 	s.memory.limit(maxMemory)
 	calls := router([]route{
 		{http.MethodGet, "/v1/setup", access.Admin, s.serve(http.StatusOK, u.request), []string{"page"}},
 		{http.MethodPut, "/v1/setup/name/{name...}", access.Admin, s.serve(http.StatusOK, u.name), nil},
+		{http.MethodDelete, "/v1/setup", access.Admin, s.serve(http.StatusOK, u.forget), nil},
+		{http.MethodPost, "/v1/setup/restore", access.Admin, s.serve(http.StatusOK, u.restore), nil},
 		{http.MethodPost, "/v1/setup/check", access.Admin, s.serve(http.StatusOK, u.check), nil},
 		{http.MethodPost, "/v1/setup/join", access.Admin, s.serve(http.StatusOK, u.join), nil},
 	})
@@ -47,8 +56,8 @@ func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, erro
 			w.Header().Set("Connection", "close")
 			refuse(w, refusal(http.StatusUnauthorized, "unauthorized", "this is not the node's setup code"))
 		case beginCall(r, owner):
-			if inTheClear(r) && !u.overheard.Swap(true) {
-				u.NoteOverheard(dir) // where that fails, this run still knows
+			if inTheClear(r) {
+				u.overheard.note(access.DigestOf(u.Code), u.noteOverheard)
 			}
 			calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{Grant: owner})))
 		}
@@ -56,6 +65,8 @@ func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, erro
 	server.OfferTLS(folder.OwnCertificate(dir))
 	return server
 }
+
+func (u setup) noteOverheard(secret access.Digest) error { return folder.NoteOverheard(u.dir, secret) }
 
 // request has no name until the node has one.
 func (u setup) request(r *http.Request) (any, error) {
@@ -76,7 +87,7 @@ func (u setup) name(r *http.Request) (any, error) {
 	return done, u.Name(u.dir, name)
 }
 
-// A joining is the body of a call with a certificate.
+// A joining is the body of a call with a certificate or a backup.
 type joining struct{ Text, Token, Passphrase string }
 
 // certificate finds the node's own in a call.
@@ -107,15 +118,18 @@ func (u setup) check(r *http.Request) (any, error) {
 	return client.Code{Name: string(m.Certificate.Name), Network: m.Network.String()}, err
 }
 
-// join answers with a backup, if there is a passphrase. No other call does, so nobody can take the key unnoticed.
+// join answers with a backup, if there is a passphrase.
 func (u setup) join(r *http.Request) (any, error) {
 	var backup string
 	m, given, err := u.certificate(r)
 	if err == nil && given.Passphrase != "" {
-		if u.overheard.Load() || u.Overheard(u.dir) {
-			return nil, refusal(http.StatusForbidden, "forbidden", `the link was used without https, so others may have it: join with no passphrase, and then run "voltmesh backup"`)
+		if code := access.DigestOf(u.Code); u.overheard.is(code) || folder.Overheard(u.dir, code) {
+			return nil, refusal(http.StatusForbidden, "forbidden", "the link was used without https, so others may have it: join by https with no passphrase, and then make the backup under This node")
 		}
-		backup, err = u.Backup(u.dir, m, norm.NFC.String(strings.TrimSpace(given.Passphrase)))
+		backup, err = u.Backup(u.dir, m, folder.Passphrase(given.Passphrase))
+	}
+	if err == nil && inTheClear(r) {
+		err = u.noteOverheard(access.DigestOf(strings.TrimSpace(given.Token)))
 	}
 	if err == nil {
 		err = u.Finish(u.dir, m, given.Token)
@@ -123,5 +137,42 @@ func (u setup) join(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, orElse(err, http.StatusConflict, "not_added")
 	}
+	if backup != "" {
+		u.result.Backup.Store(&spare.Backup{At: time.Now(), By: "the setup link", From: hostOf(r)})
+	}
 	return client.Code{Name: string(m.Certificate.Name), Line: backup}, nil
+}
+
+func (u setup) forget(*http.Request) (any, error) {
+	if err := u.Forget(u.dir); err != nil {
+		return nil, orElse(err, http.StatusConflict, "not_added")
+	}
+	return done, nil
+}
+
+func (u setup) restore(r *http.Request) (any, error) {
+	if inTheClear(r) {
+		return nil, errInTheClear
+	}
+	body, err := readBody(r, 2*folder.MaxText, tooLarge(2*folder.MaxText))
+	if err != nil {
+		return nil, err
+	}
+	var given joining
+	var backup folder.Backup
+	if err = json.Unmarshal(body, &given); err == nil {
+		backup, err = folder.OpenBackup(given.Text, folder.Passphrase(given.Passphrase))
+	}
+	if err != nil {
+		return nil, badRequest("%v", err)
+	}
+	token := access.DigestOf(strings.TrimSpace(given.Token))
+	earlier := u.result.Restorer.Swap(&token) // first, since the node starts as soon as it has a key
+	if err := u.Restore(u.dir, backup, given.Token); err != nil {
+		if u.result.Restorer.Store(earlier); errors.Is(err, folder.ErrHasKey) {
+			return nil, refusal(http.StatusConflict, "has_key", "%v", err)
+		}
+		return nil, orElse(err, http.StatusConflict, "not_added")
+	}
+	return client.Code{Name: string(backup.Name)}, nil
 }

@@ -32,7 +32,7 @@ func SetupLinks(setup folder.Setup) (links []string) {
 var errRestored = errors.New("the node was restored")
 
 // awaitSetup serves that page until the node has joined, if its folder asks for that.
-func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
+func awaitSetup(ctx context.Context, dir string, logger *log.Logger, result *api.SetupResult) error {
 	switch renewed, err := folder.RenewIfImaged(dir); {
 	case folder.Joined(dir): // it runs even on a disk that cannot be written
 	case err != nil:
@@ -42,15 +42,15 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 	}
 	if setup, err := folder.ReadSetup(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if !folder.Joined(dir) && folder.IsNew(dir) {
+	} else if folder.AwaitsSetup(dir) {
 		if err != nil {
 			return err
 		}
-		held, err := serveSetup(ctx, dir, setup, logger)
+		held, err := serveSetup(ctx, dir, setup, logger, result)
 		if err != nil {
 			return err
 		}
-		restored := !folder.IsNew(dir) // it would catch up without the friends that its backup lacks
+		restored := !folder.IsNew(dir) && result.Restorer.Load() == nil // by the command, whose user may have friends to add first
 		if restored {
 			logger.Print("the node was restored: add the friends that it gained after the backup, and then restart it")
 		}
@@ -69,7 +69,7 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger) error {
 }
 
 // serveSetup follows the file while the node waits. It returns its hold on that.
-func serveSetup(ctx context.Context, dir string, setup folder.Setup, logger *log.Logger) (io.Closer, error) {
+func serveSetup(ctx context.Context, dir string, setup folder.Setup, logger *log.Logger, result *api.SetupResult) (io.Closer, error) {
 	listener, err := listenTCP(ctx, net.ListenConfig{Control: inet.BindInAdvance}, setup.Address)
 	if err != nil {
 		return nil, fmt.Errorf(`%w; free that address, or give another to "voltmesh setup --address"`, err)
@@ -79,10 +79,10 @@ func serveSetup(ctx context.Context, dir string, setup folder.Setup, logger *log
 		return nil, errors.Join(err, listener.Close())
 	}
 	logger.Printf("this node waits to be set up, on %s; for the link, run: voltmesh setup --dir %q", setup.Address, dir)
-	server := api.NewSetupServer(ctx, dir, setup, logger)
+	server := api.NewSetupServer(ctx, dir, setup, logger, result)
 	go server.Serve(inet.ForHouse(listener)) // it ends only when it is stopped
 	next := setup
-	for next == setup && !folder.Joined(dir) && folder.IsNew(dir) && pause(ctx, setupPoll) {
+	for next == setup && folder.AwaitsSetup(dir) && pause(ctx, setupPoll) {
 		if saved, err := folder.ReadSetup(dir); err == nil {
 			next = saved
 		}
@@ -92,5 +92,5 @@ func serveSetup(ctx context.Context, dir string, setup folder.Setup, logger *log
 		return held, nil
 	}
 	held.Close()
-	return serveSetup(ctx, dir, next, logger)
+	return serveSetup(ctx, dir, next, logger, result)
 }

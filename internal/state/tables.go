@@ -37,4 +37,8 @@ const (
 const (
 	// Muted has the names whose mail does not ring.
 	Muted TableID = 32 + iota
+	// Friends has the friend list, for a restore from a backup that is older.
+	Friends
+	// Backups has a note of each that the node has given out.
+	Backups
 )

@@ -59,6 +59,7 @@ export interface Status {
   cut_off_s: number;
   friends: Link[];
   warnings: { code: string; text: string }[];
+  backups?: { at: string; by: string; from: string; friends: number }[];
   mail: {
     closed?: { behind: boolean; half_open?: boolean; cloned: boolean; waiting_for: { name: string; silent_s: number }[] };
     held_up?: { from: string; waited_s: number; cause: string }[];

@@ -16,6 +16,7 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"golang.org/x/text/unicode/norm"
 
 	"harborline.example/voltmesh/internal/host/serial"
 	"harborline.example/voltmesh/internal/identity"
@@ -90,10 +91,21 @@ func NewBackup(dir string) (Backup, error) {
 	return b, err
 }
 
+// Passphrase gives the same text however it was entered: keyboards differ in how they compose accents.
+func Passphrase(typed string) string { return norm.NFC.String(strings.TrimSpace(typed)) }
+
+// CheckPassphrase refuses one that is too weak for a new backup.
+func CheckPassphrase(passphrase string) error {
+	if len([]rune(passphrase)) < MinPassphrase {
+		return fmt.Errorf("a passphrase has at least %d characters: five random words are a good one", MinPassphrase)
+	}
+	return nil
+}
+
 // Seal encrypts the backup.
 func (b Backup) Seal(passphrase string) (string, error) {
-	if len([]rune(passphrase)) < MinPassphrase {
-		return "", fmt.Errorf("a passphrase has at least %d characters: five random words are a good one", MinPassphrase)
+	if err := CheckPassphrase(passphrase); err != nil {
+		return "", err
 	}
 	recipient, err := age.NewScryptRecipient(passphrase)
 	if err != nil {
@@ -143,15 +155,20 @@ func ReadBackup(path, passphrase string) (Backup, error) {
 	if err != nil {
 		return Backup{}, err
 	}
-	plain, err := unseal(text, passphrase)
-	if err != nil {
-		return Backup{}, fmt.Errorf("%s: %w", path, err)
-	}
-	b, err := parseBackup(plain)
+	b, err := OpenBackup(text, passphrase)
 	if err != nil {
 		return Backup{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return b, nil
+}
+
+// OpenBackup takes the text of such a file.
+func OpenBackup(text, passphrase string) (Backup, error) {
+	plain, err := unseal(text, passphrase)
+	if err != nil {
+		return Backup{}, err
+	}
+	return parseBackup(plain)
 }
 
 // unseal takes the armor from among the words and margins that a mail or a password manager's note adds.
@@ -232,64 +249,75 @@ func (b Backup) Restore(dir string) error {
 			}
 		}
 	}()
-	return editing(dir, func() error {
-		var lacking []string
-		for _, name := range backupFiles {
-			text, err := ReadText(filepath.Join(dir, name))
-			switch want, saved := b.Files[name]; {
-			case errors.Is(err, fs.ErrNotExist):
-				if saved {
-					lacking = append(lacking, name)
-				}
-			case err != nil:
-				return err
-			case text != want:
-				return fmt.Errorf("%s already holds a node, whose %s is not the backup's; nothing was changed: "+
-					"move its files away, or name another folder with --dir", dir, name)
+	return editing(dir, func() error { return b.restore(dir, backupFiles, func() error { return nil }) })
+}
+
+// restore needs the lock of an edit. It calls prepare once the backup is known to fit, and then saves the files in that order.
+func (b Backup) restore(dir string, files []string, prepare func() error) error {
+	var lacking []string
+	for _, name := range files {
+		text, err := ReadText(filepath.Join(dir, name))
+		switch want, saved := b.Files[name]; {
+		case errors.Is(err, fs.ErrNotExist):
+			if saved {
+				lacking = append(lacking, name)
 			}
+		case err != nil:
+			return err
+		case text != want:
+			return fmt.Errorf("%s already holds a node, whose %s is not the backup's; nothing was changed: "+
+				"move its files away, or name another folder with --dir", dir, name)
 		}
-		seed, err := parseKey(KeyFile, b.Files[KeyFile])
-		if err != nil {
+	}
+	seed, err := parseKey(KeyFile, b.Files[KeyFile])
+	if err != nil {
+		return err
+	}
+	check := CheckOwner
+	if slices.Contains(lacking, KeyFile) && slices.Contains(lacking, SettingsFile) {
+		check = checkNewcomer
+	}
+	if err := check(dir, ownerFileOf(b.Name, seed)); err != nil {
+		return err
+	}
+	// The node may have run elsewhere since this folder was made.
+	if err := os.Remove(filepath.Join(dir, NeverRunFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	switch {
+	case !running(dir):
+		err = Save(filepath.Join(dir, RestoredFile), restoredText)
+	case slices.Contains(lacking, SettingsFile): // the node knows the friends that are newer than the backup
+		err = Save(filepath.Join(dir, settingsLostFile), restoredText)
+	default:
+		err = SyncDir(dir)
+	}
+	if err != nil {
+		return err
+	}
+	if err := b.notePasses(dir, lacking); err != nil {
+		return err
+	}
+	if err := restoreNotices(dir, b.Notices); err != nil {
+		return err
+	}
+	if slices.Contains(lacking, KeyFile) && strings.Contains(b.Files[SettingsFile], "airtime=") {
+		if err := spendAirtime(dir); err != nil {
 			return err
 		}
-		check := CheckOwner
-		if slices.Contains(lacking, KeyFile) && slices.Contains(lacking, SettingsFile) {
-			check = checkNewcomer
-		}
-		if err := check(dir, ownerFileOf(b.Name, seed)); err != nil {
+	}
+	if slices.Contains(lacking, SettingsFile) {
+		if err := Save(filepath.Join(dir, oldFriendsFile), ""); err != nil {
 			return err
 		}
-		// The node may have run elsewhere since this folder was made.
-		if err := os.Remove(filepath.Join(dir, NeverRunFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	}
+	if err := prepare(); err != nil {
+		return err
+	}
+	for _, name := range lacking {
+		if err := Save(filepath.Join(dir, name), b.Files[name]); err != nil {
 			return err
 		}
-		switch {
-		case !running(dir):
-			err = Save(filepath.Join(dir, RestoredFile), restoredText)
-		case slices.Contains(lacking, SettingsFile): // the node knows the friends that are newer than the backup
-			err = Save(filepath.Join(dir, settingsLostFile), restoredText)
-		default:
-			err = SyncDir(dir)
-		}
-		if err != nil {
-			return err
-		}
-		if err := b.notePasses(dir, lacking); err != nil {
-			return err
-		}
-		if err := restoreNotices(dir, b.Notices); err != nil {
-			return err
-		}
-		if slices.Contains(lacking, KeyFile) && strings.Contains(b.Files[SettingsFile], "airtime=") {
-			if err := spendAirtime(dir); err != nil {
-				return err
-			}
-		}
-		for _, name := range lacking {
-			if err := Save(filepath.Join(dir, name), b.Files[name]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -95,18 +96,24 @@ func ReadSetup(dir string) (s Setup, _ error) {
 	return s, err
 }
 
-// overheardFile has a code that has come without TLS.
+// overheardFile has the digest of each setup code, and of each token of an owner, that has come without TLS.
 const overheardFile = "setup.overheard"
 
-// NoteOverheard has later runs know that others may have the code.
-func (setup Setup) NoteOverheard(dir string) error {
-	return Save(filepath.Join(dir, overheardFile), setup.Code)
+// NoteOverheard has later runs know that others may have that secret.
+func NoteOverheard(dir string, secret access.Digest) error {
+	return editing(dir, func() error {
+		text, err := ReadText(filepath.Join(dir, overheardFile))
+		if Overheard(dir, secret) || err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return Save(filepath.Join(dir, overheardFile), fmt.Sprintf("%s%x\n", text, secret))
+	})
 }
 
 // Overheard is also true if the folder cannot tell.
-func (setup Setup) Overheard(dir string) bool {
-	code, err := ReadText(filepath.Join(dir, overheardFile))
-	return code == setup.Code || err != nil && !errors.Is(err, fs.ErrNotExist)
+func Overheard(dir string, secret access.Digest) bool {
+	text, err := ReadText(filepath.Join(dir, overheardFile))
+	return strings.Contains(text, fmt.Sprintf("%x", secret)) || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 // HoldSetup is for the node that serves the page. A restore does not return until it has let go.
@@ -126,10 +133,17 @@ func Request(dir string) (identity.Request, error) {
 
 // IsNew reports whether the folder has no key, or one that has never run. A restored one is not for the holder of a code.
 func IsNew(dir string) bool {
-	_, noKey := os.Stat(filepath.Join(dir, KeyFile))
 	_, hasRun := os.Stat(filepath.Join(dir, NeverRunFile))
-	return errors.Is(noKey, fs.ErrNotExist) || hasRun == nil
+	return !hasKey(dir) || hasRun == nil
 }
+
+func hasKey(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, KeyFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// AwaitsSetup reports whether a folder that has a setup code is still for its holder.
+func AwaitsSetup(dir string) bool { return !hasKey(dir) || !Joined(dir) && IsNew(dir) }
 
 var errSetUp = errors.New("the node has been set up meanwhile")
 

@@ -94,6 +94,9 @@ test("the node gets its name by one scanned exchange, though the last answer is 
   await home.getByRole("button", { name: "Join" }).click();
   await see(home, "#join output", "without https");
   await home.getByLabel("Passphrase for a backup").fill("");
+  /** @param {import("playwright-core").Dialog} dialog */
+  const agree = (dialog) => (/this page can never make one/.test(dialog.message()) ? dialog.accept() : dialog.dismiss());
+  home.on("dialog", agree);
 
   await routeOnce(home, "**/setup/join", (route) =>
     route.fetch({ url: route.request().url().replace(otherName, "127.0.0.1") }).then(() => route.abort()),
@@ -103,6 +106,7 @@ test("the node gets its name by one scanned exchange, though the last answer is 
   while (!(await voltmesh("home", ["status"]).catch(() => "")));
   await home.getByRole("button", { name: "Join" }).click();
   await see(home, "#links", "No friends yet");
+  home.off("dialog", agree);
 });
 
 test("it gets its first friend by another", async () => {

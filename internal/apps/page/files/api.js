@@ -8,9 +8,11 @@ export class Refusal extends Error {
   /**
    * @param {Response} response
    * @param {string} cause
+   * @param {string} [code]
    */
-  constructor(response, cause) {
+  constructor(response, cause, code) {
     super(cause);
+    this.code = code;
     this.status = response.status;
     this.retryAfter = Number(response.headers.get("Retry-After"));
   }
@@ -66,7 +68,7 @@ async function request(method, path, { body, headers, wait = 0 }) {
   if (answer.code === "catching_up") throw new Refusal(response, "the node is catching up from its friends");
   if (answer.code === "link_used")
     throw new Error("this link works only once, and has been used: scan or paste your token here, or get a new link");
-  if (!response.ok) throw new Refusal(response, answer.error);
+  if (!response.ok) throw new Refusal(response, answer.error, answer.code);
   return answer;
 }
 

@@ -148,3 +148,14 @@ export function warnOfRetry(topic, error) {
  * @param {string} thing
  */
 export const count = (n, thing) => `${n.toLocaleString()} ${thing}${n === 1 ? "" : "s"}`;
+
+/**
+ * Has the browser save a file.
+ * @param {string} download its name
+ * @param {Blob} content
+ */
+export function saveAs(download, content) {
+  const href = URL.createObjectURL(content);
+  make("a", { href, download }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -36,7 +36,7 @@ function health({ up, address, trouble, down, loss, delay_ms: delay, queued }) {
 async function removeFriend(name) {
   if (!confirm(`Remove ${name}? The two nodes then no longer link, and you need its card to add it again.`)) return "";
   await call("DELETE", `friends/${name}`);
-  return `${name} is no longer a friend. If you keep a backup, make a new one with "voltmesh backup" on the node's machine.`;
+  return `${name} is no longer a friend. If you keep a backup, make a new one under This node.`;
 }
 
 /** @type {string[]} as last shown */
@@ -52,7 +52,8 @@ export function showLinks(links) {
     remove.ariaLabel = `Remove ${link.name}`;
     return make("li", {}, make("b", {}, link.name), make("b", { class: tone }, word), make("span", { class: "quiet" }, details), remove);
   });
-  part("invite").hidden = part("route").hidden = rows.length === 0;
+  part("invite-new").hidden = part("route").hidden = rows.length === 0;
+  if (rows.length > 0) part("invite").hidden = false;
   update(part("links"), ...(rows.length > 0 ? rows : [make("li", {}, make("span", {}, "No friends yet. Swap cards below."))]));
 }
 

@@ -3,6 +3,7 @@
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
 import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode } from "./api.js";
+import { showBackups } from "./backups.js";
 import { allUnread, book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
 import { copy, offerScan } from "./codes.js";
@@ -115,6 +116,7 @@ async function refreshOwner() {
   const status = await call("GET", "status");
   noteNode(status);
   showNode(status);
+  showBackups(status);
   showLinks(status.friends);
   const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
   update(part("names"), ...[...names].map((value) => make("option", { value })));
@@ -177,6 +179,7 @@ async function navigate() {
   const { tab, name } = place();
   const heading = document.querySelector(tab === "messages" && name ? "#peer" : "section:not([hidden]) > :not([hidden]) h2");
   if (heading instanceof HTMLElement) heading.focus();
+  if (started && tab === "node" && name === "backup") part("back-up").scrollIntoView();
   if (started && tab === "friends") openFriends(name, taken);
   if (started && tab === "alerts") refreshAlerts().catch(() => {}); // followStatus tries again, and says why
 }

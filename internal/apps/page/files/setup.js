@@ -2,6 +2,7 @@
 
 /** @import { Code } from "../types.js" */
 import { call, Refusal, signedIn, signIn, sleep } from "./api.js";
+import { sealSeconds } from "./backups.js";
 import { copy, linkedHere, offerScan, showCode } from "./codes.js";
 import { attempt, find, onSubmit, part } from "./dom.js";
 import { doubleTapMs } from "./taps.js";
@@ -12,16 +13,18 @@ const request = find("own-request", HTMLTextAreaElement);
 const certificate = find("certificate", HTMLTextAreaElement);
 const passed = find("passed", HTMLTextAreaElement);
 
+const isSecure = location.protocol === "https:";
+
 export const inSetup = () => localStorage.getItem("setup") !== null;
 
 /**
  * @param {string} method
  * @param {string} path
- * @param {{ body?: string, code?: string | null }} options
+ * @param {{ body?: string, code?: string | null, wait?: number }} options
  * @returns {Promise<Code>}
  */
-const ask = (method, path, { body, code = localStorage.getItem("setup") } = {}) =>
-  call(method, `setup${path}`, { body, headers: { Authorization: `Bearer ${code}` } });
+const ask = (method, path, { body, wait, code = localStorage.getItem("setup") } = {}) =>
+  call(method, `setup${path}`, { body, wait, headers: { Authorization: `Bearer ${code}` } });
 
 /** @param {unknown} error */
 const isWrongSecret = (error) => error instanceof Refusal && error.status === 401;
@@ -78,6 +81,8 @@ async function takeCertificate(text) {
 
 /** @param {string} linked a certificate, or "" */
 export async function openSetup(linked) {
+  part("plain-setup").hidden = isSecure;
+  part("secure-setup").setAttribute("href", `https://${location.host}/#setup=${localStorage.getItem("setup")}`);
   await attempt("naming", refresh);
   if (!linked) return;
   await attempt("join", () => takeCertificate(linked));
@@ -106,16 +111,46 @@ onSubmit("join", async () => {
   return join().finally(() => setTimeout(() => (button.disabled = false), joined ? doubleTapMs : 0));
 });
 
-async function join() {
+/**
+ * Makes the call that ends the setup. It gives null if that has ended already, as when an answer was lost.
+ * @param {string} path
+ * @param {string} text
+ * @param {string} passphrase
+ */
+function finish(path, text, passphrase) {
   // The browser chooses its token and keeps it first, so that a lost answer cannot lock the owner out.
   const token = localStorage.getItem("chosen") ?? crypto.getRandomValues(new Uint32Array(5)).join("-");
   localStorage.setItem("chosen", token);
+  const body = JSON.stringify({ text, token, passphrase });
+  return ask("POST", path, { body, wait: sealSeconds }).catch((error) => (isWrongSecret(error) ? null : Promise.reject(error)));
+}
+
+const maxBackupBytes = 1 << 20;
+
+onSubmit("restore", async () => {
+  if (!isSecure) throw new Error("a backup holds the node's key, so go on with https first");
+  const file = find("backup-file", HTMLInputElement).files?.[0];
+  if (!file || file.size > maxBackupBytes) throw new Error("this is not a backup: choose the file whose name ends in .backup");
+  const [text, passphrase] = [await file.text(), find("old-passphrase", HTMLInputElement).value];
+  try {
+    await finish("/restore", text, passphrase);
+  } catch (error) {
+    if (!(error instanceof Refusal && error.code === "has_key")) throw error;
+    if (!confirm("You have named this node. Drop that name and its request, and restore the backup instead?")) return;
+    await ask("DELETE", "");
+    await finish("/restore", text, passphrase);
+  }
+  return enter();
+});
+
+async function join() {
   const passphrase = find("passphrase", HTMLInputElement).value;
-  const body = JSON.stringify({ text: certificate.value, token, passphrase });
-  const backup = await ask("POST", "/join", { body }).catch((error) => (isWrongSecret(error) ? null : Promise.reject(error)));
+  const later = isSecure ? "You can make one later, under “This node”." : "Without https, this page can never make one.";
+  if (!passphrase && !confirm(`Join with no backup? ${later}`)) return;
+  const backup = await finish("/join", certificate.value, passphrase);
   if (!passphrase) return enter();
   [joined, part("go-on").textContent] = [true, "Go on"];
-  if (!backup) throw new Error('the node has joined, but its backup was lost on the way: make one with "voltmesh backup"');
+  if (!backup) throw new Error("the node has joined, but its backup was lost on the way: go on, and make another under “This node”");
   const href = URL.createObjectURL(new Blob([backup.line], { type: "application/octet-stream" }));
   Object.assign(part("backup"), { href, download: `${backup.name}.backup`, hidden: false }).click();
   return `The node has joined. Check that you have the file ${backup.name}.backup, and write the passphrase down.`;

@@ -5,7 +5,7 @@ import { alarm, noteCalls } from "./alarm.js";
 import { call } from "./api.js";
 import { book, mutedBy } from "./book.js";
 import { caseless } from "./choices.js";
-import { count, make } from "./dom.js";
+import { count, make, saveAs } from "./dom.js";
 
 const namesAtOnce = 20;
 
@@ -127,9 +127,7 @@ export function parseChoices(text) {
 
 /** @param {string} id */
 export async function saveTable(id) {
-  const href = URL.createObjectURL(await call("GET", `alerts/${id}/csv`));
-  make("a", { href, download: "roll-call.csv" }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+  saveAs("roll-call.csv", await call("GET", `alerts/${id}/csv`));
 }
 
 /**

@@ -1,0 +1,116 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/identity"
+)
+
+// oldFriendsFile says that the friend list is that of a backup. A friend that the log has and the list lacks was then made
+// later. In any other folder its owner has removed it. The log cannot keep this, as it is restored into either kind.
+const oldFriendsFile = "restored.friends"
+
+// Entry is all that the settings say of a friend, for [RegainFriend].
+func (f Friend) Entry(network identity.Network) string {
+	return fmt.Sprintf("%d %d %s\n%s", f.KbitPerS, f.CapKbitPerS, identity.Membership{Network: network, Certificate: f.Certificate, Notice: f.Notice, Delegation: f.Delegation}, f.Address)
+}
+
+func parseEntry(entry string) (card identity.Card, rates Rates, err error) {
+	var certificate string
+	rates = Rates{new(int), new(int)}
+	entry, card.Address, _ = strings.Cut(entry, "\n")
+	if _, err = fmt.Sscan(entry, rates.Nominal, rates.Cap, &certificate); err == nil {
+		card.Membership, err = identity.ParseMembership(entry)
+	}
+	return card, rates, err
+}
+
+// MayLackFriends reports whether the folder was restored, and has yet to get its later friends back.
+func MayLackFriends(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, oldFriendsFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// RegainFriend adds one that such a folder lacks, unless its owner has removed the name since the restore. It reports whether it did.
+func RegainFriend(dir string, name identity.Name, entry string) (regained bool, _ error) {
+	n, err := Load(dir)
+	removals, unread := Removals(dir)
+	if err = cmp.Or(err, unread); err != nil || removals[name] > 0 {
+		return false, err
+	}
+	for _, f := range n.Friends {
+		if f.Certificate.Name == name {
+			return false, nil
+		}
+	}
+	card, rates, err := parseEntry(entry)
+	if err == nil {
+		_, err = AddFriend(dir, card, rates)
+	}
+	if _, ofDisk := errors.AsType[*fs.PathError](err); err != nil && !ofDisk {
+		err = fmt.Errorf("%w: %w", ErrNotRegained, err)
+	}
+	return err == nil, err
+}
+
+// ErrNotRegained is for a friend that no further try would add, as when its keys are revoked.
+var ErrNotRegained = errors.New("it is not added again")
+
+// FriendsRegained ends [MayLackFriends].
+func FriendsRegained(dir string) error {
+	return cmp.Or(os.Remove(filepath.Join(dir, oldFriendsFile)), SyncDir(dir))
+}
+
+// ErrHasKey refuses to restore over a key that the setup page has made.
+var ErrHasKey = errors.New("this node has been given a name, and so has a key of its own")
+
+// Restore is [Backup.Restore] for the node that serves the setup page, and lets the browser that has chosen a token go on
+// where it is. The key is saved last, so a crash leaves either the code or the token in force.
+func (setup Setup) Restore(dir string, b Backup, token string) error {
+	token, err := parseSecret(token)
+	if err != nil {
+		return err
+	} else if !b.Joined() {
+		return fmt.Errorf("this backup was made before %s had joined a network, so it holds no certificate", b.Name)
+	}
+	s, err := parseSettings(SettingsFile, b.Files[SettingsFile])
+	if err != nil {
+		return err
+	}
+	b.Files[SettingsFile] = s.withWiFi(WiFi{Address: setup.Address}) // the old machine's certificate is not here
+	return editing(dir, func() error {
+		if !AwaitsSetup(dir) {
+			return errSetUp
+		} else if hasKey(dir) {
+			return ErrHasKey
+		}
+		return b.restore(dir, []string{TokenFile, SettingsFile, CertificateFile, KeyFile}, func() error { return saveToken(dir, setupLabel, setupRights, token) })
+	})
+}
+
+// Forget takes back the name and the key of a node that has not joined, and what a restore that was cut short has left.
+func (setup Setup) Forget(dir string) error {
+	return editing(dir, func() error {
+		if !AwaitsSetup(dir) {
+			return errSetUp
+		}
+		for _, name := range []string{CertificateFile, SettingsFile, TokenFile, KeyFile} {
+			if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		return SyncDir(dir)
+	})
+}
+
+// IsOwners reports whether a token is that of the browser which set the node up.
+func IsOwners(t access.Token) bool {
+	return t.Label == setupLabel && t.Rights&setupRights == setupRights
+}
