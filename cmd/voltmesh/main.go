@@ -24,7 +24,7 @@ func main() {
 	root := group("voltmesh", "Send messages by name over a mesh of friends",
 		setupCommand(), initCommand(), joinCommand(), announceCommand(), friendCommands(), runCommand(), pageCommand(), backupCommand(), restoreCommand(),
 		personal(sendCommand()), personal(sentCommand()), personal(cancelCommand()), personal(outboxCommand()), personal(inboxCommand()),
-		personal(muteCommand()), personal(unmuteCommand()),
+		personal(exportCommand()), personal(muteCommand()), personal(unmuteCommand()),
 		withPersonal("remove", readerCommands()), bulletinCommand(), bulletinsCommand(),
 		statusCommand(), traceCommand(), healthCommand(), tallyCommand(), personCommands(), tokenCommands(), wifiCommands(), networkCommands())
 	root.PersistentFlags().String("dir", "",

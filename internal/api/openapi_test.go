@@ -172,6 +172,7 @@ var (
 		"mute":               append([]error{mute.ErrNoRoom}, ofAChange...),
 		"unmute":             ofAChange,
 		"backUp":             ofAChange,
+		"export":             ofMail,
 		"ackRead":            append([]error{mail.ErrDiskFull}, ofMail...),
 		"ack":                append([]error{mail.ErrBadCursor, mail.ErrDiskFull, readers.ErrNoSuchReader}, ofMail...),
 	}

@@ -99,6 +99,7 @@ func (s *Store) Send(now time.Duration, c Change, offer mail.Offer, done func(ma
 }
 
 // write logs all of a change or nothing. Unless it refuses, it calls freed once, when the entries are freed with their copies.
+// That is nil if there are none, and nobody waits.
 func (s *Store) write(now time.Duration, p *pending, freed func(error)) (wrote bool, _ error) {
 	if err := cmp.Or(s.admit(&p.Change), p.overtaken); err != nil {
 		s.finish(p)
@@ -118,7 +119,9 @@ func (s *Store) write(now time.Duration, p *pending, freed func(error)) (wrote b
 				s.appendWrite(now, w, p.Heir)
 			}
 		}
-		s.config.Mail.Free(now, p.Free, freed)
+		if freed != nil {
+			s.config.Mail.Free(now, p.Free, freed)
+		}
 	})
 	if slices.ContainsFunc(firstChunks, func(m mark.Mark) bool { return !m.None() }) {
 		s.index.dropStrays(s.log.MayTurnUp) // those of a Put that was skipped

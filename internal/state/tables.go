@@ -41,4 +41,6 @@ const (
 	Friends
 	// Backups has a note of each that the node has given out.
 	Backups
+	// Logbook has a dated line for each message that has left the inbox or has an outcome.
+	Logbook
 )

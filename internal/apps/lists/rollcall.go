@@ -45,7 +45,7 @@ func WriteTally(w io.Writer, ask []string, recipients iter.Seq[client.Recipient]
 		if (client.Alert{Ask: ask}).InDoubt(r) {
 			answer, standing = "", strings.TrimSpace("may need help: "+standing+" "+answer)
 		}
-		if table.Write([]string{asText(r.To), asText(answer), standing, string(r.State), string(r.Reason)}) != nil {
+		if table.Write([]string{AsText(r.To), AsText(answer), standing, string(r.State), string(r.Reason)}) != nil {
 			break
 		}
 	}
@@ -53,10 +53,14 @@ func WriteTally(w io.Writer, ask []string, recipients iter.Seq[client.Recipient]
 	return table.Error()
 }
 
-// asText keeps a spreadsheet from taking a cell for a formula.
-func asText(cell string) string {
-	if strings.IndexAny(cell, "=+-@") == 0 {
-		return "'" + cell
+// AsText keeps a spreadsheet from taking a cell for a formula. Where the comma is the decimal sign, it
+// begins a new cell at each semicolon too.
+func AsText(cell string) string {
+	parts := strings.Split(cell, ";")
+	for i, part := range parts {
+		if strings.IndexAny(strings.TrimLeft(part, " \t\r\n\""), "=+-@＝＋－＠") == 0 {
+			parts[i] = "'" + part
+		}
 	}
-	return cell
+	return strings.Join(parts, ";")
 }

@@ -1,6 +1,7 @@
-// A clinic mutes a home that floods it.
+// A clinic mutes a home that floods it, and saves its log.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, test } from "node:test";
 import { browser, complaints, goTo, inspect, listen, open, phone, see, voltmesh } from "./rig.js";
 
@@ -48,4 +49,15 @@ test("the muted names are listed, and one that is unmuted has the red bar again"
   await clinic.getByRole("button", { name: "Unmute home-1" }).click();
   await see(clinic, "#alarm a", "and 3 more");
   await clinic.locator("#muted").waitFor({ state: "hidden" });
+});
+
+test("the log has each message, muted or not", async () => {
+  const [file] = await Promise.all([clinic.waitForEvent("download"), clinic.getByRole("button", { name: "Save the log" }).click()]);
+  const rows = (await readFile(await file.path(), "utf8")).trimEnd().split("\n");
+  assert.match(rows[0] ?? "", /^\uFEFFdate,/);
+  assert.deepEqual(
+    rows.slice(1).map((row) => row.split(",").at(-1)),
+    ["first", "a", "b", "c", "chest pain"],
+  );
+  await inspect(clinic, "log");
 });

@@ -19,6 +19,7 @@ import { refreshPerson } from "./person.js";
 import { learnRights } from "./rights.js";
 import { claim, inSetup, openPassing, openSetup } from "./setup.js";
 import { refreshWelcome } from "./welcome.js";
+import "./export.js";
 import "./taps.js";
 
 const refreshSeconds = 2;

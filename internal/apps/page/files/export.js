@@ -1,0 +1,13 @@
+// Saving the log of what was sent and received.
+
+import { call } from "./api.js";
+import { onSubmit, saveAs } from "./dom.js";
+
+/** A small machine may need this long for a full log. */
+const exportSeconds = 120;
+
+onSubmit("export", async () => {
+  /** @type {Blob} */
+  const table = await call("GET", "export", { wait: exportSeconds });
+  saveAs("voltmesh-log.csv", new Blob(["\uFEFF", table], { type: table.type })); // without that mark, Excel garbles accents
+});

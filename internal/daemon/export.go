@@ -1,0 +1,118 @@
+package daemon
+
+import (
+	"runtime"
+	"time"
+
+	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/apps/export"
+	"harborline.example/voltmesh/internal/apps/logbook"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/state"
+)
+
+// exportPage is how many messages one event reads for an export, so that mail passes in between.
+const exportPage = 256
+
+// An exportStep reads one page of a source into a table.
+type exportStep func(now time.Duration, tables *state.Store, cursor string) (next string, more bool, _ error)
+
+// Export is part of [api.Desk]. A half-open node refuses, since nothing in the table would show what it lacks.
+func (d desk) Export() (*export.Table, error) {
+	t := export.New(mail.Address(d.Name, d.settings.Membership.Certificate.Name))
+	e := exporter{desk: d, table: t}
+	for _, source := range []func() error{e.each(e.waiting), e.each(e.inbox), e.conversations, e.each(e.lines), e.each(e.outcomes)} {
+		if err := source(); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+type exporter struct {
+	desk
+	table *export.Table
+}
+
+func (e exporter) each(step exportStep) func() error {
+	return func() (err error) {
+		for cursor, more := "", true; more && err == nil; runtime.Gosched() {
+			err = e.read(func(now time.Duration) error {
+				tables, err := e.node.State(now)
+				if err == nil {
+					err = tables.Whole(now)
+				}
+				if err == nil && e.Tray.Personal() {
+					err = e.present(now)
+				}
+				if err == nil {
+					cursor, more, err = step(now, tables, cursor)
+				}
+				return err
+			})
+		}
+		return err
+	}
+}
+
+func (e exporter) erased(tables *state.Store, with string, born mark.Mark) bool {
+	return conversation.Erased(tables, e.Tray, with, born)
+}
+
+func (e exporter) waiting(now time.Duration, tables *state.Store, cursor string) (string, bool, error) {
+	list, next, err := sift(e.desk, now, cursor, exportPage, e.node.Outbox, func(w mail.Waiting) string { return w.ID })
+	for i := range list {
+		if l := logbook.OfLetter(&list[i], time.Now()); !logbook.OfARemovedPerson(tables, l.ID) {
+			e.table.AddWaiting(l, e.erased(tables, l.With, l.Born))
+		}
+	}
+	return next, len(list) > 0, err
+}
+
+func (e exporter) inbox(now time.Duration, tables *state.Store, cursor string) (string, bool, error) {
+	list, next, err := e.node.Tray(e.Tray).Inbox(now, cursor, exportPage)
+	for i := range list {
+		l := logbook.OfMessage(&list[i], time.Now())
+		e.table.Add(&l, export.TextOf(list[i].Body, list[i].Type), e.erased(tables, l.With, l.Born))
+	}
+	return next, len(list) > 0, err
+}
+
+// conversations also has the messages that an erasure has spared.
+func (e exporter) conversations() error {
+	for cursor, more := "", true; more; {
+		page, err := e.Conversations().Read(cursor)
+		if err != nil {
+			return err
+		}
+		for i := range page.Entries {
+			e.table.AddEntry(&page.Entries[i])
+		}
+		cursor, more = page.Cursor, page.More
+	}
+	return nil
+}
+
+func (e exporter) lines(now time.Duration, tables *state.Store, cursor string) (string, bool, error) {
+	list, next, err := e.logbooks.Read(now, e.Tray, cursor)
+	for i, l := range list {
+		e.table.Add(&list[i], "", l.Kind != logbook.Gap && e.erased(tables, l.With, l.Born))
+	}
+	return next, next != "", err
+}
+
+// outcomes have no birth, so any erasure of their conversation hides one that has no line.
+func (e exporter) outcomes(now time.Duration, tables *state.Store, cursor string) (string, bool, error) {
+	const bytesOfALine = 24
+	e.table.MostUndated = logbook.Budget(tables) / bytesOfALine
+	list, next, err := mail.GoOn(cursor, func(after string) ([]mail.Outcome, string, error) {
+		return sift(e.desk, now, after, exportPage, e.node.Outcomes, func(o mail.Outcome) string { return o.ID })
+	})
+	for i, o := range list {
+		e.table.AddOutcome(&list[i], func() bool {
+			return o == mail.Gap || logbook.OfARemovedPerson(tables, o.ID) || e.erased(tables, string(o.To), state.Beginning)
+		})
+	}
+	return next, len(list) > 0, err
+}

@@ -1,0 +1,39 @@
+package outbox
+
+import (
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A Scribe is told of each outcome as that is written, while the outbox still knows the letter's age. It must not call the outbox.
+type Scribe interface {
+	Settled(now time.Duration, author mail.Tray, letter *mail.Waiting)
+}
+
+// describe is for a letter that is not filed.
+func (o *Outbox) describe(now time.Duration, m *message, outcome mail.Outcome) mail.Waiting {
+	age, accuracy := o.ageOf(now, m)
+	return mail.Waiting{Outcome: outcome, Age: age, AgeIs: accuracy, Number: m.number.Entry(), Person: m.trailer.Person(), Urgent: m.urgent}
+}
+
+// tellScribe follows the writing of an outcome. A letter that was shelved or forgotten has no age left.
+func (o *Outbox) tellScribe(now time.Duration, m *message) {
+	if o.Scribe == nil || m.unsettled == nil || m.due == 0 {
+		return
+	}
+	w, author := o.describe(now, m, o.outcome(m, finals)), mail.OwnTray
+	if m.trailer.Fields().FromPerson != "" {
+		author = m.tag.Author()
+	}
+	o.Scribe.Settled(now, author, &w)
+}
+
+// tellScribeOfOwn is for a letter to the node itself.
+func (o *Outbox) tellScribeOfOwn(now, age time.Duration, accuracy wire.Accuracy, m *message, offer *mail.Offer) {
+	if o.Scribe != nil {
+		w := mail.Waiting{Outcome: o.outcome(m, finals), Age: age, AgeIs: accuracy, Number: m.number.Entry(), Person: offer.Person, Urgent: offer.Urgent}
+		o.Scribe.Settled(now, offer.Author, &w)
+	}
+}
