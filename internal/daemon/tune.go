@@ -21,23 +21,32 @@ const (
 	// It may then have this much garbage. busyPercent keeps the heap at which collection starts within that too.
 	busyGarbage = 16 << 20
 	busyPercent = 100 * busyGarbage / (4 << 20)
+	// It may use this many processors too, so that the API, the writes and the collector run beside the core.
+	busyProcessors = 3
+	// Each further processor has its own pages of every size, which a node with a lower memory limit cannot spare.
+	roomForProcessors = 128 << 20
 )
 
 // TuneRuntime fits the Go runtime to a process that is one node: the core runs on one thread anyway, and routers have
 // little memory. GOMAXPROCS and GOGC in the environment still have the last word.
 func TuneRuntime() {
 	clock.SlackenTimers()
+	c := &collector{quietProcessors: runtime.GOMAXPROCS(0), busyProcessors: runtime.GOMAXPROCS(0)}
 	if os.Getenv("GOMAXPROCS") == "" {
+		c.quietProcessors, c.busyProcessors = 1, min(c.busyProcessors, busyProcessors)
 		runtime.GOMAXPROCS(1)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(quietPercent)
-		new(collector).watch()
+		c.watch()
 	}
 }
 
 // A collector lends a busy node memory, because a heap that suits a quiet one is collected a hundred times a second.
+// It lends processors too. A quiet node has one, since waking a second costs more than the work that it would take over.
 type collector struct {
+	quietProcessors, busyProcessors int
+
 	mu     sync.Mutex
 	since  time.Time
 	cycles int
@@ -58,6 +67,9 @@ func (c *collector) collected() {
 		c.calm.Reset(busySpan)
 	} else if c.cycles >= busyCycles {
 		c.calm = time.AfterFunc(busySpan, c.giveBack)
+		if memoryLimit() >= roomForProcessors {
+			runtime.GOMAXPROCS(c.busyProcessors)
+		}
 	} else {
 		return
 	}
@@ -73,6 +85,7 @@ func (c *collector) giveBack() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.calm, c.cycles = nil, 0
+	runtime.GOMAXPROCS(c.quietProcessors)
 	debug.SetGCPercent(quietPercent)
 	debug.FreeOSMemory()
 }

@@ -8,21 +8,28 @@ import (
 	"time"
 )
 
-func TestBusyNodeIsLentMemoryAndGivesItBack(t *testing.T) {
+func TestBusyNodeIsLentMemoryAndProcessorsAndGivesThemBack(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(quietPercent))
-	await := func(want uint64, meanwhile func()) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	await := func(want uint64, processors int, meanwhile func()) {
 		t.Helper()
 		percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
 		for start := time.Now(); ; meanwhile() {
-			if metrics.Read(percent); percent[0].Value.Uint64() == want {
+			if metrics.Read(percent); percent[0].Value.Uint64() == want && runtime.GOMAXPROCS(0) == processors {
 				return
 			}
 			if time.Since(start) > 30*time.Second {
-				t.Fatalf("the collector is at %d%%, and not at %d%%", percent[0].Value.Uint64(), want)
+				t.Fatalf("the collector is at %d%% with %d processors, and not at %d%% with %d", percent[0].Value.Uint64(), runtime.GOMAXPROCS(0), want, processors)
 			}
 		}
 	}
-	new(collector).watch()
-	await(busyPercent, runtime.GC)
-	await(quietPercent, func() { time.Sleep(10 * time.Millisecond) })
+	c := &collector{quietProcessors: 1, busyProcessors: busyProcessors}
+	c.watch()
+	defer func() { // or it would go on setting the processors of later tests
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.quietProcessors, c.busyProcessors = 0, 0
+	}()
+	await(busyPercent, busyProcessors, runtime.GC)
+	await(quietPercent, 1, func() { time.Sleep(10 * time.Millisecond) })
 }

@@ -48,6 +48,14 @@ func (p Patch) Checked(text []byte) Patch {
 	return p
 }
 
+// patchesSize is about what appendPatches adds.
+func (m *Message) patchesSize() (size int) {
+	for _, p := range m.Patches {
+		size += len(p.Pad.Key) + len(p.Text) + 20
+	}
+	return size
+}
+
 func appendPatches(b []byte, patches []Patch) []byte {
 	b = binary.AppendUvarint(b, uint64(len(patches)))
 	for _, p := range patches {
