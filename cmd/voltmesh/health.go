@@ -141,7 +141,7 @@ func newOverview(sweep client.Sweep, townOf map[string]string) overview {
 // versionOf leaves out the compiler and the processor.
 func versionOf(n client.NodeHealth) string {
 	if n.State == client.NodeEarlier {
-		return "0c78beb7 or earlier"
+		return "0.6 or earlier"
 	}
 	release, _, _ := strings.Cut(n.Version, " ")
 	return cell(release)

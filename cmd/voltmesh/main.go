@@ -6,8 +6,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -63,15 +61,6 @@ func leaf(use, short string, least, most int, run command) *cobra.Command {
 		}
 		return run(cmd, dir, args)
 	}}
-}
-
-// version is the tag or commit that Go recorded in the program.
-func version() string {
-	v := "(unknown)"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		v = info.Main.Version
-	}
-	return fmt.Sprintf("%s (%s, %s/%s)", v, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 // parsePasted reads a request, certificate, notice or card from all the arguments, since wrapping may have split it, or else

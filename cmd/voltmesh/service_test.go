@@ -17,7 +17,7 @@ func TestVersionAndCompletion(t *testing.T) {
 	a := enroll(authority, "a")
 	befriend(a, enroll(authority, "shelter"))
 	befriend(a, enroll(authority, "clinic"))
-	if got := strings.Fields(a.do("--version")); len(got) != 5 || got[0] != "voltmesh" || !strings.HasPrefix(got[3], "(go1.") {
+	if got := strings.Fields(a.do("--version")); len(got) != 5 || got[0] != "voltmesh" || got[2] != releaseNumber || !strings.HasPrefix(got[3], "(go1.") {
 		t.Errorf("--version printed %q", got)
 	}
 	for words, want := range map[string]string{"send s": "shelter :4", "friend remove ": "shelter clinic :4", "send clinic ": ":4", "init ": ":4", "restore ": ":0"} {

@@ -103,7 +103,7 @@ func TestLimitEarlierReleasesAnOldAlertsUnsentNamesAreUnconfirmedAfterALossUntil
 }
 
 func TestAnOldAlertReachesANameThatLacksWhatPassedIt(t *testing.T) {
-	knownissue.Expect(t, "An unfinished alert of 843aa44 can skip a name")
+	knownissue.Expect(t, "An unfinished alert of version 0.3 can skip a name")
 	if bodies := importPassed(t).bodiesOnceFarIsBack(); len(bodies) == 0 || bodies[0] != "old" {
 		t.Errorf("it is sent %q", bodies)
 	}

@@ -128,7 +128,7 @@ func TestLimitUnmeasuredTimeTwoPastsOfALetterForANameLookAlike(t *testing.T) {
 }
 
 func TestAnOldSendersLetterOutlastsATimedRestart(t *testing.T) {
-	knownissue.Expect(t, "A letter from 9ca07a8 can expire just after a name has passed on")
+	knownissue.Expect(t, "A letter from version 0.5 can expire just after a name has passed on")
 	const off = 15 * time.Second
 	hers := past{ran: 4 * time.Second, off: off, counted: off, timed: true}.tenure()
 	if covers, sure := hers.Covers(off, letter.Postmark{}); !covers || !sure {
