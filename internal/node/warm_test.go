@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -42,6 +43,31 @@ func TestAfterAPowerCutEveryAddressAndBookIsAsItWas(t *testing.T) {
 		if sent := net.Counters(nth(0), eastern(nth(0))).ControlBytes - crossed; sent > 140*townSize {
 			t.Errorf("seed %d: %d bytes crossed for each name, which is as much as a record", seed, sent/townSize)
 		}
+	}
+}
+
+func TestARestartedNodeIsFoundAtOnceThoughAnAnchorIsStillDark(t *testing.T) {
+	const side = 13
+	net := settled(t, 1, grid(side)...)
+	net.Run(time.Minute)
+	serving := landmarks(net)
+	for i, tried := side*side-1, 0; tried < 2; i-- {
+		home, anchors := nth(i), net.Node(nth(i)).Status().Anchors
+		dark := serving[slices.IndexFunc(serving, func(name identity.Name) bool { return name.ID()|1 == anchors[0] })]
+		if len(anchors) < 2 || slices.Contains(serving, home) || net.Node(dark) == nil || slices.ContainsFunc(net.Node(home).Status().Friends,
+			func(f node.FriendStatus) bool { return net.Node(f.Name) == nil || f.Name == dark }) {
+			continue
+		}
+		net.Kill(home)
+		net.Kill(dark)
+		net.Run(30 * time.Second)
+		net.Send(nth(tried), offer(home, 100))
+		net.Run(15 * time.Second)
+		net.Start(home)
+		if net.Run(2 * time.Second); len(net.Inbox(home)) != 1 {
+			t.Errorf("%s has had no letter 2 s after its start", home)
+		}
+		tried++
 	}
 }
 
