@@ -1,11 +1,11 @@
 package main
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"log"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,14 +22,17 @@ import (
 // A stub is a friend with real links and a real relay but no mail, so that no disk limits what it sends.
 type stub struct {
 	*relay.Relay
-	conn    *net.UDPConn
 	arrived *atomic.Int64
 	ready   atomic.Bool // it has a way to the stub that it sends to
+
+	mu     sync.Mutex
+	socket *udp.Socket
+	bind   *udp.Bind
+	now    time.Duration
 }
 
-func (s *stub) Transmit(to link.Endpoint, packet []byte) {
-	s.conn.WriteToUDPAddrPort(packet, udp.Address(to))
-}
+func (s *stub) Transmit(to link.Endpoint, packet []byte) { s.bind.Send(s.now, to, packet) }
+
 func (*stub) Seen(time.Duration, *link.Link, *relay.Packet)       {}
 func (*stub) Delayed(time.Duration, *relay.Packet, time.Duration) {}
 func (s *stub) LinkChanged(time.Duration, *link.Link, bool)       {}
@@ -43,10 +46,9 @@ func (s *stub) Arrived(_ time.Duration, p *relay.Packet) {
 func newStub(m, friend *member, arrived *atomic.Int64) *stub {
 	settings, err := folder.Load(m.dir)
 	check(m.t, err)
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(m.listen)))
+	socket, err := udp.Listen(m.t.Context(), net.ListenConfig{}, m.listen)
 	check(m.t, err)
-	check(m.t, conn.SetReadBuffer(4<<20))
-	s := &stub{conn: conn, arrived: arrived}
+	s := &stub{socket: socket, arrived: arrived}
 	papers := settings.Membership
 	self := identity.Self{Keys: identity.NewKeys(settings.Seed), Certificate: papers.Certificate, Authority: papers.Network.Authority}
 	s.Relay = relay.New(self, settings.Seed.Derive("stub"), s) // the keys are new, and used for this one boot
@@ -55,32 +57,45 @@ func newStub(m, friend *member, arrived *atomic.Int64) *stub {
 	return s
 }
 
-// run sends packets to another stub while any are left, until the socket is closed.
-func (s *stub) run(to *stub, size int, left *atomic.Int64) {
+// run sends packets to another stub while any are left, until the benchmark ends.
+func (s *stub) run(ctx context.Context, to *stub, size int, convoys bool, left *atomic.Int64) {
 	const ahead = 64
-	buffer, start := make([]byte, link.MaxPacket), time.Now()
-	for payload := make([]byte, size); ; {
-		now := time.Since(start)
-		for s.Held() < ahead && left.Load() > 0 && left.Add(-1) >= 0 {
-			s.Send(now, &relay.Packet{Kind: relay.Body, To: relay.Address{ID: to.ID()}, Payload: payload})
-		}
-		s.Advance(now)
-		s.Links.Advance(now)
-		s.ready.Store(s.Reaches(relay.Address{ID: to.ID()}))
-		s.conn.SetReadDeadline(start.Add(min(max(s.Due(), now+time.Millisecond), now+5*time.Millisecond)))
-		n, from, err := s.conn.ReadFromUDPAddrPort(buffer)
-		if err == nil {
-			s.Links.Receive(time.Since(start), 0, udp.Endpoint(from), buffer[:n])
-		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+	start, payload := time.Now(), make([]byte, size)
+	event := func(hear func()) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if ctx.Err() != nil {
 			return
 		}
+		s.now = time.Since(start)
+		if hear(); !convoys {
+			s.bind.Flush(s.now)
+		}
+		for s.Held() < ahead && left.Load() > 0 && left.Add(-1) >= 0 {
+			s.Send(s.now, &relay.Packet{Kind: relay.Body, To: relay.Address{ID: to.ID()}, Payload: payload})
+		}
+		s.Advance(s.now)
+		s.Links.Advance(s.now)
+		s.bind.Flush(s.now)
+		s.ready.Store(s.Reaches(relay.Address{ID: to.ID()}))
+	}
+	s.bind = udp.NewBind(s.socket, log.Default(), func(burst udp.Burst) { event(func() { s.bind.Deliver(s.now, burst, s.Links) }) })
+	s.bind.Serve(s.socket)
+	defer s.socket.Close()
+	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		event(func() {})
 	}
 }
 
-// BenchmarkRelay has four friends send pieces of messages to one another through one node.
+// BenchmarkRelay has four friends send pieces of messages to one another through one node. They send each packet by itself,
+// as quiet nodes do, or in convoys, as busy ones do.
 func BenchmarkRelay(b *testing.B) {
-	for _, size := range []int{300, 900} {
-		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
+	for _, c := range []struct {
+		name    string
+		size    int
+		convoys bool
+	}{{"300B", 300, false}, {"900B", 900, false}, {"convoys", 900, true}} {
+		b.Run(c.name, func(b *testing.B) {
 			var left, arrived atomic.Int64
 			var stubs []*stub
 			authority := newAuthority(b)
@@ -92,10 +107,9 @@ func BenchmarkRelay(b *testing.B) {
 			}
 			center.startMeasured()
 			var running sync.WaitGroup
-			defer running.Wait()
+			b.Cleanup(running.Wait)
 			for i, s := range stubs {
-				defer s.conn.Close()
-				running.Go(func() { s.run(stubs[(i+1)%len(stubs)], size, &left) })
+				running.Go(func() { s.run(b.Context(), stubs[(i+1)%len(stubs)], c.size, c.convoys, &left) })
 			}
 			for _, s := range stubs {
 				eventually(b, "a route", s.ready.Load)
