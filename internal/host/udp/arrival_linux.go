@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"encoding/binary"
 	"time"
 	"unsafe"
 
@@ -12,6 +13,8 @@ type control struct {
 	_ unix.Cmsghdr // for its alignment
 	_ unix.Timespec
 	_ packetInfo
+	_ unix.Cmsghdr
+	_ uint64 // the stride of a convoy
 }
 
 // askForArrivals has the kernel say when each datagram reached the machine, so that a wait for the processor is not
@@ -20,14 +23,16 @@ func (s *Socket) askForArrivals() {
 	unix.SetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
-// read takes the first length bytes. Either result is zero if the kernel did not give it.
-func (c *control) read(length int) (arrived time.Time, info packetInfo) {
+// read takes the first length bytes. Each result is zero if the kernel did not give it.
+func (c *control) read(length int) (arrived time.Time, info packetInfo, stride int) {
 	rest := unsafe.Slice((*byte)(unsafe.Pointer(c)), length)
 	for len(rest) >= unix.SizeofCmsghdr {
 		header, data, after, err := unix.ParseOneSocketControlMessage(rest)
 		switch {
 		case err != nil:
-			return arrived, info
+			return arrived, info, stride
+		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
+			stride = int(binary.NativeEndian.Uint32(data))
 		case header.Level != unix.SOL_SOCKET:
 			info.header = header
 			copy(info.data[:], data)
@@ -36,7 +41,7 @@ func (c *control) read(length int) (arrived time.Time, info packetInfo) {
 		}
 		rest = after
 	}
-	return arrived, info
+	return arrived, info, stride
 }
 
 // waitSince is how long a datagram has waited. The kernel gives the time of day, which may have been set meanwhile.
