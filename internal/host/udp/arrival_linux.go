@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"encoding/binary"
 	"time"
 	"unsafe"
 
@@ -13,8 +12,6 @@ type control struct {
 	_ unix.Cmsghdr // for its alignment
 	_ unix.Timespec
 	_ packetInfo
-	_ unix.Cmsghdr
-	_ uint64 // the stride of a convoy
 }
 
 // askForArrivals has the kernel say when each datagram reached the machine, so that a wait for the processor is not
@@ -23,16 +20,14 @@ func (s *Socket) askForArrivals() {
 	unix.SetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
-// read takes the first length bytes. Each result is zero if the kernel did not give it.
-func (c *control) read(length int) (arrived time.Time, info packetInfo, stride int) {
+// read takes the first length bytes. Either result is zero if the kernel did not give it.
+func (c *control) read(length int) (arrived time.Time, info packetInfo) {
 	rest := unsafe.Slice((*byte)(unsafe.Pointer(c)), length)
 	for len(rest) >= unix.SizeofCmsghdr {
 		header, data, after, err := unix.ParseOneSocketControlMessage(rest)
 		switch {
 		case err != nil:
-			return arrived, info, stride
-		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
-			stride = int(binary.NativeEndian.Uint32(data))
+			return arrived, info
 		case header.Level != unix.SOL_SOCKET:
 			info.header = header
 			copy(info.data[:], data)
@@ -41,7 +36,7 @@ func (c *control) read(length int) (arrived time.Time, info packetInfo, stride i
 		}
 		rest = after
 	}
-	return arrived, info, stride
+	return arrived, info
 }
 
 // waitSince is how long a datagram has waited. The kernel gives the time of day, which may have been set meanwhile.

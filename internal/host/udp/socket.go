@@ -24,7 +24,6 @@ type datagram struct {
 	from    netip.AddrPort
 	packet  []byte
 	arrived time.Time // when it reached the machine
-	stride  int       // unless it is 0, packet is a convoy of packets of that size
 }
 
 // A Socket is a UDP socket of the node.
