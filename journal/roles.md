@@ -47,5 +47,6 @@ To wait for every friend or member after each restart would stop the role's mail
 
 - **A bar from every member is enough.** It cannot tell a message that had expired from one that never came, so a sender that had lost the outcome delivered it at another member. floodmodel had that rule, and my first model and judge excused it. Each member now gets a second query.
 - **A full member says so when asked.** It did only once a letter was waiting there, which had then left and could not move. Answers now carry `NoSpace`. That was simpler than to call a letter back, and works for a disk that cannot write a refusal. So no letter moves on after an `expired`, though the rules allow it.
+- **Records that turn up late put every earlier letter in doubt.** That failed letters early which were accepted after the loss, in 2 of about 1,000 seeds. Only a letter that is itself late is in doubt, or one from before a fork.
 - **Letters that fail together disturb no others.** Over 32 of them after a loss pushed an older name out of a cursor, and that letter was listed as unconfirmed twice. Any such burst could do it. A cursor that has seen lost records now keeps its older names.
 - **The judge of other mail can ignore the role's.** A role's letter that is under way or unread at a member's loss holds up its sender's other mail there, as any letter does. That gave 12 false reports of lateness in 1,500 seeds. The search now drops those for just such pairs.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -260,10 +261,14 @@ func TestMailThatComesBeforeARolesNoticeGoesOnOrFails(t *testing.T) {
 func TestOffersThatNoMemberCouldTakeAreRefused(t *testing.T) {
 	net := townWithNurse(t, 0)
 	personal := net.Send("home", mail.Offer{To: nurse, Fields: mail.Fields{Person: "ana"}})
-	var listed error
+	var listed, traced error
 	net.Do("home", func(n *node.Node, now time.Duration) {
 		n.StartAlert(now, mail.Alert{Names: []identity.Name{"first", nurse}}, func(_ mail.AlertState, err error) { listed = err })
+		n.Trace(now, nurse, func(_ node.Route, err error) { traced = err })
 	})
+	if net.Run(time.Second); !strings.Contains(fmt.Sprint(traced), "its members, [first second third]") {
+		t.Error(traced)
+	}
 	appoint(t, net, 2, identity.Role{Members: []identity.Name{"home"}})
 	for _, err := range []error{personal.Err, listed, net.Send("home", toNurse("")).Err} {
 		if !errors.Is(err, mail.ErrBadOffer) {

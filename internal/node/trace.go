@@ -94,6 +94,9 @@ func (n *Node) traceFailure(now time.Duration, t *trace) error {
 	if bar := n.Barred(t.to); bar != "" {
 		return BarredError{t.to, bar}
 	}
+	if role, is := n.Role(t.to); is {
+		return fmt.Errorf("%w from %s: it is a role, so trace one of its members, %s", ErrNoAnswer, t.to, role.Members)
+	}
 	if now >= t.startedAt+tracePatience {
 		return fmt.Errorf("%w from %s within %s: the name is unknown, switched off or cut off", ErrNoAnswer, t.to, tracePatience)
 	}

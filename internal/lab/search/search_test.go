@@ -179,6 +179,7 @@ func TestALetterIsOnTimeAcrossALinkThatLosesMostPackets(t *testing.T) {
 func TestSeedsOfEachAimThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for bug, trial := range map[string]Trial{
+		"late records fail a role's newer letter":      NewTrial(10528, AtRoles),
 		"a reader with no cursor gets no mark":         NewTrial(660017654, AtAll),
 		"a node answers from an old image":             NewTrial(81000016, AtHistory),
 		"a passed letter fails early":                  NewTrial(73102606, AtAll),

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog/copies"
+	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -168,7 +169,8 @@ func (s *switchboard) inDoubt(m *message, terms []mark.Term) bool {
 	if o.history.vouchesFor(term) {
 		return false
 	}
-	if o.mayHaveLeft(m) || o.log.Past.Spliced(term) {
+	forked := func(f past.Fork) bool { return term <= f.Start().Term }
+	if keptIn, _ := o.log.Past.Late(m.number); keptIn != 0 || o.mayHaveLeft(m) || slices.ContainsFunc(o.log.Past.Forks(), forked) {
 		return true
 	}
 	hidden := func(in mark.Term) bool { return o.history.hid(term, in) }
