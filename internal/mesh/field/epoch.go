@@ -165,7 +165,7 @@ func (t *Table) enterEpoch(now time.Duration, r uint16, epoch uint32) {
 		t.hurry(now, r)
 		return
 	}
-	w.epoch, w.best = epoch, None
+	w.epoch, w.best, w.flags = epoch, None, w.flags&^crossed
 	i, ok := t.searchRequests(r)
 	if !ok {
 		return

@@ -95,8 +95,6 @@ func (t *Table) solveLabel(now time.Duration, r uint16) {
 	}
 	if l != 0 {
 		w.flags |= crossed
-	} else if w.said != None {
-		w.flags &^= crossed
 	}
 	was := t.labelOf(r)
 	if l == was {
@@ -120,7 +118,8 @@ func (t *Table) solveLabel(now time.Duration, r uint16) {
 }
 
 // firstCrosses renews a field's allowance, and reports true, if its best offer is the first to have come across a gate.
-// That is far below any echo of the lost way, and a new epoch would take seconds longer.
+// That is far below any echo of the lost way, and a new epoch would take seconds longer. It happens once in an epoch, or else
+// a dead landmark's echoes with and without a label would renew each other's allowance for ever.
 func (t *Table) firstCrosses(r uint16) bool {
 	w := &t.rows[r]
 	if w.is(crossed) || !w.id.Landmark() || !t.labels.any() && !t.gate.active {
