@@ -12,12 +12,14 @@ import (
 	"harborline.example/voltmesh/internal/lab/fleet"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/page"
+	"harborline.example/voltmesh/internal/lab/phases"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
 func checkCommand() *cobra.Command {
 	var out outputs
+	var times bool
 	cmd := &cobra.Command{
 		Use:   "check SCENARIO HISTORY...",
 		Short: "Merge what the clients recorded, and judge it",
@@ -31,10 +33,14 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if times {
+				out.preface = func(r *report.Report) string { return phases.Tables(s, h, r) }
+			}
 			return out.judge(cmd, s, h)
 		},
 	}
 	out.addReportFlags(cmd)
+	cmd.Flags().BoolVar(&times, "times", false, "say where the time of a real run went, by phase and by machine")
 	return cmd
 }
 

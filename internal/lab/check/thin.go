@@ -56,6 +56,12 @@ func periods(air [3]report.Air, room [3]time.Duration) report.Periods {
 	return report.Periods{Before: report.NewPeriod(air[0], room[0]), FirstMinute: report.NewPeriod(air[1], room[1]), Later: report.NewPeriod(air[2], room[2])}
 }
 
+// needsThin reports whether a row's ends lack a path with no thin link in the moments from that time on.
+func (j *judge) needsThin(row int, at time.Duration) bool {
+	r := j.s.Traffic[row]
+	return j.joinedWide != nil && !j.joinedWide.throughout(r.From, r.To, at, at+onTimeWithin)
+}
+
 func (j *judge) passages() []passage {
 	wide := *j.s
 	wide.Links = slices.Clone(j.s.Links)
@@ -64,14 +70,14 @@ func (j *judge) passages() []passage {
 			l.Loss = 1 // so that it is part of no path
 		}
 	}
-	joinedWide := newReach(&wide, j.edges, j.timeline, 0, scenario.MaxHops)
+	j.joinedWide = newReach(&wide, j.edges, j.timeline, 0, scenario.MaxHops)
 	passages := make([]passage, len(j.s.Traffic))
 	for row, r := range j.s.Traffic {
 		switch last := r.At + onTimeWithin; {
-		case joinedWide.throughout(r.From, r.To, r.At, last):
+		case !j.needsThin(row, r.At):
 			passages[row] = clearPath
 		case !j.joined.throughout(r.From, r.To, r.At, last):
-		case r.At < scenario.AfterFault || joinedWide.first(true, r.From, r.To, r.At-scenario.AfterFault, r.At) < r.At:
+		case r.At < scenario.AfterFault || j.joinedWide.first(true, r.From, r.To, r.At-scenario.AfterFault, r.At) < r.At:
 			passages[row] = firstMinute
 		default:
 			passages[row] = later
