@@ -9,7 +9,7 @@ On a radio of 5 kbit/s, every byte is 1.6 ms and every frame a key-up. Figures a
 | 200 bytes among eight friends, no collisions | 2,750 | 2,200 | | 1,900 |
 | A start and a first text at 1,200 bit/s | 3.5 kB | 2.9 | | |
 
-**Both targets are missed.** The last section has what was left, some of which [trains and turns](trains-and-turns.md) then built. [The manual](../docs/protocol.md#thin-links) describes the forms.
+**Both targets are missed.** The last section has what was left, some of which [trains and turns](trains-and-turns.md) then built. [The manual](../internal/wire/README.md#thin-links) describes the forms.
 
 ## Where the bytes went
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Eight friends at 5.5 kbit/s passed 18 texts a minute on an ideal channel, but 9 with key-ups and collisions. A half-duplex hamlet collapsed, and a rationed radio needed minutes or an hour for its first text.
-Figures are simulated unless marked, and each command begins with `voltmesh-lab radio`. [The manual](../docs/protocol.md#thin-links) has the forms.
+Figures are simulated unless marked, and each command begins with `voltmesh-lab radio`. [The manual](../internal/wire/README.md#thin-links) has the forms.
 
 **The floor.** The channel carries 41 kB a minute. A frame costs 12 bytes of preamble, 30 of key-up, and 45 in the mean wait for a slot. So 15 texts a minute leave 2,750 for each.
 A text of 200 took 2,830 bytes in 15.7 frames, which is 4,000. One frame in six collided, and a lost acknowledgement made the other side repeat too: nodes saw 25 to 40% of their parcels go unanswered.
