@@ -16,10 +16,11 @@ import (
 //
 // The list has no seal. It decides only who sends when, and whoever can forge it can as well jam the channel.
 type lineup struct {
-	waiting []station
-	self    station
-	turn    byte // its length, as the last train gave it. Each node measures the key-up a little differently.
-	run     int  // the trains that this node has sent since it last heard a frame
+	waiting   []station
+	announced []station // by this node's last train
+	self      station
+	turn      byte // its length, as the last train gave it. Each node measures the key-up a little differently.
+	run       int  // the trains that this node has sent since it last heard a frame
 	// A node that is not in line goes after all who are, or by chance beside the first, since the line may never end.
 	cutsIn bool
 	lateBy float64 // the part of a turn that it waits besides
@@ -55,16 +56,22 @@ func (m *medium) runsOn(t *train) bool {
 	return m.isPair() && m.lineup.run < longestRun && len(t.cars) > 0 && t.cars[len(t.cars)-1].followed
 }
 
-// regainsTurnAt is when one of two nodes may send more, though its friend owes it an answer: at once if it has kept the turn,
+// regainsTurnAt is when one of two nodes may send more, though its friend owes it an answer: at once if it has the turn,
 // and else once that answer must have been lost. A timeout would take twice as long, and repeat what has arrived.
 func (m *medium) regainsTurnAt() time.Duration {
 	switch place := slices.Index(m.lineup.waiting, m.lineup.self); {
-	case place < 0 || m.lineup.run == 0 || !m.isPair() || m.misses > 0:
+	case place < 0 || !m.isPair() || m.misses > 0:
 		return wire.Never
 	case place == 0:
 		return 0
 	}
 	return m.quietSince() + m.longestTurn()*3/2
+}
+
+// passedOver reports whether the friend's last frame would have named a flight that had arrived. One that began just
+// after that flight may have been waiting in its modem.
+func (m *medium) passedOver(f *flight) bool {
+	return m.isPair() && f.parts == 0 && m.began > f.leftAt+m.longestTurn()/2
 }
 
 // isPair reports whether two nodes have the channel to themselves, with no limit on airtime.
@@ -127,7 +134,7 @@ func (m *medium) skipSilent(began time.Duration) {
 // spoke drops a station, and those that it has passed.
 func (u *lineup) spoke(st station) { u.waiting = u.waiting[slices.Index(u.waiting, st)+1:] }
 
-// isFirst reports whether a frame is from the first in line. Any train of this node's has then left.
+// isFirst reports whether a frame is from the first in line. Any train that this node gave its modem before that began has then left.
 func (u *lineup) isFirst(frame []byte) bool {
 	t, _ := readTrain(frame)
 	return len(t.lineup) > 0 && len(u.waiting) > 0 && t.lineup[0] == u.waiting[0]
@@ -162,6 +169,10 @@ func (s *Set) hearLineup(m *medium, frame []byte) {
 	case err != nil || len(t.lineup) == 0:
 		if len(u.waiting) > 0 && u.waiting[0] != u.self && m.unsent == 0 {
 			u.waiting = u.waiting[1:]
+		}
+	case m.unsent > 0 && m.isPair(): // their trains have crossed. If both kept the turn, they would go on colliding.
+		if u.waiting = u.announced; bytes.HasPrefix(t.lineup[1:], t.lineup[:1]) {
+			u.waiting = []station{t.lineup[0], u.self}
 		}
 	case m.unsent > 0: // this node's own train is still to come, and uses the turn that this one may give it
 		u.join(slices.DeleteFunc(slices.Clone(t.lineup[1:]), func(st station) bool { return st == u.self })...)
@@ -201,7 +212,7 @@ func (s *Set) endTurn(now time.Duration, m *medium, t *train, another bool) []st
 	if s.anyOn(m, (*Link).hasMore) || len(t.cars) > 0 && len(u.waiting) >= longLine && s.anyOn(m, (*Link).awaitsAnswer) {
 		u.join(u.self)
 	}
-	u.cutsIn = false
+	u.cutsIn, u.announced = false, slices.Clip(slices.Clone(u.waiting))
 	return append([]station{u.self}, u.waiting...)
 }
 
@@ -217,3 +228,5 @@ func (l *Link) backlogged() bool {
 func (l *Link) awaitsAnswer() bool {
 	return l.session.misses < shortTries && slices.ContainsFunc(l.session.unacked, func(c *carried) bool { return !c.Lazy })
 }
+
+func (l *Link) onPairsChannel() bool { m := l.medium(); return m != nil && m.isPair() }

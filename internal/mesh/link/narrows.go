@@ -73,7 +73,7 @@ func (l *Link) fits(size int) bool { return min(size+framing, MaxPacket) <= l.ad
 // tooLong turns true before the same misses would end the link. The meter underrates the loss of a ruined one.
 func (l *Link) tooLong(size int) bool {
 	n, unlikely := l.narrows.of(size), mostMisses
-	if n.misses > 0 && !l.Ruined() {
+	if n.misses > 0 && !l.Ruined() && !l.onPairsChannel() { // there misses come in a row while the two collide
 		unlikely = l.meter.unlikelyMisses(detourChance)
 	}
 	return !l.fits(size) || n.misses > 0 && size >= n.shortest && (n.reported || n.misses >= unlikely)

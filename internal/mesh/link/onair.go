@@ -22,7 +22,7 @@ func (l *Link) openOnAir(now time.Duration, m *medium) {
 func (l *Link) launchOnAir(now, sentAt time.Duration, m *medium, f *frame, c *carried) *flight {
 	s := l.session
 	s.flights = append(s.flights, flight{number: s.sent, urgency: f.urgency, parcel: c, part: f.part, parts: f.parts, size: len(f.parcel),
-		sentAt: sentAt, deadline: max(now, m.free) + m.timeout(now), stood: m.stood, friendsTurns: l.turns.friends})
+		sentAt: sentAt, deadline: max(now, m.free) + m.timeout(now), leftAt: max(now, m.free) + m.air(len(f.parcel)), stood: m.stood, friendsTurns: l.turns.friends})
 	return &s.flights[len(s.flights)-1]
 }
 

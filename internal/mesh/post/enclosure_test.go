@@ -16,7 +16,7 @@ func TestAFriendCanFillInOnlyTheTrueEnclosure(t *testing.T) {
 	e.Pad.XOR(held, 0)
 	peer := home.peers.get(clinic.id)
 	peer.knowsUs = true
-	p := home.sealWith(peer, Body, []byte("need insulin now"), e)
+	p := home.sealWith(peer, Body, []byte("need insulin now"), e, tagForm{})
 	if bytes.Contains(p.Payload, e.Text) || bytes.Contains(p.Payload, e.Pad.Key[:]) || bytes.Contains(p.Abridged.Payload, held) {
 		t.Fatal("a relay can read it, or it is not abridged")
 	}

@@ -25,13 +25,19 @@ func PadOf(key *[chacha20.KeySize]byte, nonce []byte) Pad {
 	return Pad{[chacha20.KeySize]byte(subkey), binary.BigEndian.Uint64(nonce[front:])}
 }
 
-// XOR hides or shows, in place, the part of a text that begins that far into it.
-func (p *Pad) XOR(part []byte, offset int) {
-	const blockSize = 64
+const blockSize = 64
+
+func (p *Pad) stream() *chacha20.Cipher {
 	c, err := chacha20.NewUnauthenticatedCipher(p.Key[:], binary.BigEndian.AppendUint64(make([]byte, 4, chacha20.NonceSize), p.Count))
 	if err != nil {
 		panic(err) // likewise
 	}
+	return c
+}
+
+// XOR hides or shows, in place, the part of a text that begins that far into it.
+func (p *Pad) XOR(part []byte, offset int) {
+	c := p.stream()
 	c.SetCounter(1 + uint32(offset/blockSize)) // block 0 is the tag's key
 	skipped := make([]byte, offset%blockSize, blockSize)
 	c.XORKeyStream(skipped, skipped)

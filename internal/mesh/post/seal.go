@@ -17,6 +17,7 @@ const (
 	classBits      = 2
 	certificateBit = 1
 	enclosureBit   = 2
+	thinBit        = 4
 
 	// The count takes 8 bytes at most for the first 2^54 datagrams of a boot.
 	maxHeader = 1 + identity.MaxCertificate + 8 + 8
@@ -29,13 +30,14 @@ const (
 type header struct {
 	class       Class
 	encloses    bool
+	thin        bool // see tagForm
 	certificate *identity.Certificate
 	boot, count uint64 // the nonce. The boot is random, so an old disk can't make one repeat.
 }
 
 // append also returns the length of the part that recurs.
 func (h header) append(b []byte) (_ []byte, head int) {
-	if b = append(b, wire.Bit(h.certificate != nil, certificateBit)|wire.Bit(h.encloses, enclosureBit)); h.certificate != nil {
+	if b = append(b, wire.Bit(h.certificate != nil, certificateBit)|wire.Bit(h.encloses, enclosureBit)|wire.Bit(h.thin, thinBit)); h.certificate != nil {
 		b = h.certificate.Append(b)
 	}
 	b = binary.BigEndian.AppendUint64(b, h.boot)
@@ -53,7 +55,7 @@ func (s *Service) authenticated(anchors relay.Anchors, header []byte) []byte {
 func readHeader(datagram []byte) (h header, size int, err error) {
 	in := wire.NewReader(datagram)
 	flags := in.Byte()
-	if h.encloses = flags&enclosureBit != 0; flags&certificateBit != 0 {
+	if h.encloses, h.thin = flags&enclosureBit != 0, flags&thinBit != 0; flags&certificateBit != 0 {
 		h.certificate = new(identity.ReadCertificate(in))
 	}
 	h.boot, h.count = in.Uint64(), in.Uvarint()

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -53,4 +55,34 @@ func readBrief(brief byte, in *wire.Reader) (flags byte, hops int, options []byt
 		}
 	}
 	return brief&(congestedBit|nearBit) | briefKinds[brief&briefKindBits], int(bits & mostBriefHops), options
+}
+
+// TagZeros begin a datagram's tag if that is short. A brief envelope leaves them out, and says so in the lowest bit of its length.
+const TagZeros = 8
+
+var tagZeros [TagZeros]byte
+
+// HasShortTag reports whether a datagram ends in one.
+func HasShortTag(sealed []byte) bool {
+	return len(sealed) >= tagSize && bytes.HasPrefix(sealed[len(sealed)-tagSize:], tagZeros[:])
+}
+
+func appendBriefRest(b, rest []byte) []byte {
+	if !HasShortTag(rest) {
+		return append(binary.AppendUvarint(b, uint64(len(rest))<<1), rest...)
+	}
+	text := len(rest) - tagSize
+	return append(append(binary.AppendUvarint(b, uint64(text)<<1|1), rest[:text]...), rest[text+TagZeros:]...)
+}
+
+func readBriefRest(in *wire.Reader, most int) []byte {
+	length := in.Int(most<<1 | 1)
+	rest := in.Take(length >> 1)
+	if length&1 == 1 {
+		rest = slices.Concat(rest, tagZeros[:], in.Take(tagSize-TagZeros))
+	}
+	if len(rest) > most {
+		in.Fail()
+	}
+	return rest
 }

@@ -74,3 +74,27 @@ func TestAFrameIsFilledFromBehindAPacketThatIsTooLong(t *testing.T) {
 		t.Error("it does not go first")
 	}
 }
+
+func TestOnlyAThinLinkLeavesOutTheZerosOfAShortTag(t *testing.T) {
+	p := Packet{From: 2, To: Address{ID: 4}, Payload: []byte("text\x00\x00\x00\x00\x00\x00\x00\x00tag here")}
+	usual := parcelOf(&p)
+	p.thin, p.onAir = true, true
+	brief, measured := parcelOf(&p), new(phrases).size(&p)
+	if read := readOne(new(phrases), brief, 1); read == nil || !bytes.Equal(read.Payload, p.Payload) || len(usual)-len(brief) != TagZeros {
+		t.Errorf("%x became %x, which is read as %+v", usual, brief, read)
+	}
+	if measured < len(brief)-1 || measured > len(brief)+2 {
+		t.Errorf("it takes %d bytes, and was measured as %d", len(brief)-1, measured)
+	}
+}
+
+func FuzzBriefRest(f *testing.F) {
+	f.Add([]byte("\x05hitag here"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		in := wire.NewReader(encoded)
+		rest := readBriefRest(in, MaxPayload)
+		if in.Err() == nil && (len(rest) > MaxPayload || !bytes.Equal(rest, readBriefRest(wire.NewReader(appendBriefRest(nil, rest)), MaxPayload))) {
+			t.Fatalf("%x is read as %x", encoded, rest)
+		}
+	})
+}

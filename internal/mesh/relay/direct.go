@@ -37,7 +37,7 @@ func (w *speller) direct(b []byte) []byte {
 	p := w.p
 	read := Packet{Repeat: p.Repeat, Urgent: p.Urgent, onTrail: p.onTrail, aside: p.aside, MadeAt: p.MadeAt}
 	var space [mostOptions]byte
-	return w.payload(w.address(p.appendFront(b, directHops, read.appendOptions(space[:0])), p.source()))
+	return w.payload(w.address(w.front(b, directHops, read.appendOptions(space[:0])), p.source()))
 }
 
 // vouch completes a packet that has come direct. It returns nil unless the link's friend has made that packet.

@@ -43,15 +43,15 @@ func (p *Packet) plainSize() int {
 
 // size is the most that the packet needs in a parcel.
 func (t *phrases) size(p *Packet) int {
-	if p.thin { // a radio's frame must not go half empty
+	if p.onAir { // a radio's frame must not go half empty
 		var space [link.MaxPacket]byte
 		return len((&speller{phrases: t, p: p, roomy: true, dry: true}).packet(space[:0]))
 	}
-	size := p.plainSize()
-	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
+	size, unsealed := p.plainSize(), p.thin && p.Unsealed
+	if unsealed || t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
 		size -= plainAddress - 2
 	}
-	if t.ours[addresses].known(maphash.Comparable(phraseSeed, p.To)) {
+	if unsealed || p.direct || t.ours[addresses].known(maphash.Comparable(phraseSeed, p.To)) {
 		size -= plainAddress - 2
 	}
 	if t.ours[heads].known(maphash.Bytes(phraseSeed, p.Payload[:p.Head])) {
@@ -76,6 +76,7 @@ type speller struct {
 	p         *Packet
 	now, life time.Duration
 	roomy     bool // it has room for spare options, and to give new numbers
+	brief     bool // its front is
 	dry       bool // it only measures, and gives none
 }
 
@@ -92,13 +93,15 @@ func (w *speller) packet(b []byte) []byte {
 	if w.roomy {
 		options = p.appendSpare(options, w.now)
 	}
-	return w.payload(w.address(w.address(p.appendFront(b, p.Hops+1, options), p.source()), p.To))
+	return w.payload(w.address(w.address(w.front(b, p.Hops+1, options), p.source()), p.To))
 }
 
-// appendFront encodes all that comes before the addresses.
-func (p *Packet) appendFront(b []byte, hops int, options []byte) []byte {
+// front encodes all that comes before the addresses.
+func (w *speller) front(b []byte, hops int, options []byte) []byte {
+	p := w.p
 	if p.thin {
 		if brief, ok := p.appendBrief(b, hops, options); ok {
+			w.brief = true
 			return brief
 		}
 	}
@@ -111,7 +114,11 @@ func (p *Packet) appendFront(b []byte, hops int, options []byte) []byte {
 }
 
 func (w *speller) payload(b []byte) []byte {
-	return wire.AppendBytes(w.head(b, w.p.Payload[:w.p.Head]), w.p.crossing()[w.p.Head:])
+	b, rest := w.head(b, w.p.Payload[:w.p.Head]), w.p.crossing()[w.p.Head:]
+	if w.brief {
+		return appendBriefRest(b, rest)
+	}
+	return wire.AppendBytes(b, rest)
 }
 
 // code appends a phrase's code, or else plain. It reports whether the text must follow, and whether that has a number.
@@ -165,7 +172,8 @@ func (w *speller) head(b, head []byte) []byte {
 func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
 	var hops int
 	var options []byte
-	if flags&kindMask == briefKind {
+	r := listener{phrases: t, in: in, seq: seq, brief: flags&kindMask == briefKind}
+	if r.brief {
 		flags, hops, options = readBrief(flags, in)
 	} else if hops = in.Int(HopLimit); flags&optionsBit != 0 {
 		options = in.Bytes(mostOptions)
@@ -177,7 +185,6 @@ func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
 	if p.readOptions(options) != nil {
 		in.Fail()
 	}
-	r := listener{phrases: t, in: in, seq: seq}
 	from := r.address()
 	if p.From, p.FromAnchors = from.ID, from.Anchors; p.Hops != directHops {
 		p.To = r.address()
@@ -187,7 +194,12 @@ func (t *phrases) read(flags byte, in *wire.Reader, seq uint32) *Packet {
 
 func (r *listener) payload(p *Packet) *Packet {
 	head := r.head()
-	rest := r.in.Bytes(MaxPayload - len(head))
+	var rest []byte
+	if r.brief {
+		rest = readBriefRest(r.in, MaxPayload-len(head))
+	} else {
+		rest = r.in.Bytes(MaxPayload - len(head))
+	}
 	if r.in.Err() != nil || r.lost || p.Kind >= unsealedKind { // passed on, those kinds would speak for this node
 		return nil
 	}
@@ -198,9 +210,10 @@ func (r *listener) payload(p *Packet) *Packet {
 // A listener decodes the phrases of one packet.
 type listener struct {
 	*phrases
-	in   *wire.Reader
-	seq  uint32
-	lost bool // one of them is gone
+	in    *wire.Reader
+	seq   uint32
+	brief bool // the packet's front is
+	lost  bool // one of them is gone
 }
 
 // hear reads a code, and calls spelt for the text unless the code alone says it.
