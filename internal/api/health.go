@@ -14,6 +14,8 @@ import (
 // UsualSweep is how long a sweep goes on for at most, unless it is told.
 const UsualSweep = 2 * time.Minute
 
+var errNoSweep = refusal(http.StatusNotFound, "no_such_id", "there is no such sweep: a later one has ended it, the node has restarted, or it has been over for 10 minutes")
+
 // Sweeps are the part of a [Backend] that asks other nodes how they are.
 type Sweeps interface {
 	BeginSweep(names []identity.Name, most time.Duration) (health.Progress, error)
@@ -46,7 +48,7 @@ func (s *server) sweep(r *http.Request) (any, error) {
 	p, err := s.backend.Sweep(withNodes)
 	sweep := sweepJSON(p)
 	if err == nil && (p.Number == 0 || sweep.ID != r.PathValue("id")) {
-		err = refusal(http.StatusNotFound, "no_such_id", "there is no such sweep: a later one has ended it, the node has restarted, or it has been over for 10 minutes")
+		err = errNoSweep
 	}
 	return sweep, err
 }

@@ -155,7 +155,7 @@ var (
 		"sendBulletin":       {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.ErrKeyReused, bulletin.ErrTooMany, bulletin.TooSoon(1)},
 		"withdrawBulletin":   {mail.ErrDiskFull, bulletin.ErrNotAllowed, bulletin.ErrNoSuch, bulletin.TooSoon(1)},
 		"beginSweep":         append([]error{health.ErrNotAllowed}, ofMail...),
-		"sweep":              ofMail,
+		"sweep":              append([]error{errNoSweep}, ofMail...),
 		"bulletins":          {bulletin.ErrBadCursor},
 		"invite":             {invite.ErrRefused, mail.ErrDiskFull},
 		"accept":             {invite.ErrRefused, invite.ErrNone, mail.ErrDiskFull},

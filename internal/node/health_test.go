@@ -136,6 +136,17 @@ func TestNamesBehindASlowRadioWaitAndTakeATwentiethOfIt(t *testing.T) {
 	}
 }
 
+func TestAnOfficeBehindASlowRadioSeesItsVillageAtOnce(t *testing.T) {
+	links, hamlet := withHamlet(13, 6, 5)
+	net := settled(t, 1, links...)
+	makeOffice(t, net, hamlet[0])
+	for _, n := range sweep(t, net, hamlet[0], net.Names(), 5*time.Second, nil).Nodes {
+		if n.State == health.Silent || n.State != health.Answered && slices.Contains(hamlet, n.Name) {
+			t.Errorf("%s is %s", n.Name, n.State)
+		}
+	}
+}
+
 // cutOff checks as a daemon does, and returns the nodes that then say that they are cut off.
 func cutOff(net *sim.Network, after time.Duration) (names []identity.Name) {
 	for range after / (5 * time.Second) {

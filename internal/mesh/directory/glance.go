@@ -14,6 +14,7 @@ const (
 	// glancing is a flag of a look-up. The answer has it too, unless that is from 0c78beb7.
 	glancing = 128
 
+	glancedAt   = 8   // landmarks of a group
 	glanceBytes = 500 // with its answer and their acknowledgements
 	glanceShare = 40  // of a slow way; the questions that follow have their own
 )
@@ -33,22 +34,36 @@ type Glancer interface {
 	Sighted(now time.Duration, s Sight)
 }
 
-// Glance asks about a node. Tries count from 0. It returns how long to wait for the answer, and before the next glance.
-func (d *Directory) Glance(now time.Duration, id wire.ID, try int) (wait, pause time.Duration) {
-	asked := d.askable(id)
-	if len(asked) == 0 || try%2 == 1 && d.relay.Reaches(relay.Address{ID: id}) && !d.crowded(id) {
-		return d.Probe(now, relay.Address{ID: id}), 0
+// Glance asks about a node, and returns whom. That is the near landmark with the fewest glances under way, since the links of any
+// one would limit the whole. Tries count from 0. It also says how long to wait for the answer, and before the next glance.
+func (d *Directory) Glance(now time.Duration, id wire.ID, try int, underWay map[wire.ID]int) (asked wire.ID, wait, pause time.Duration) {
+	near := d.anchoring.allHolders(d.groupOf(id))
+	if len(near) == 0 || d.inStub() {
+		near = d.askable(id)
 	}
-	landmark := asked[try%len(asked)]
-	way := landmark
+	if len(near) == 0 || d.Near(id) && (try%2 == 1) != d.inStub() {
+		return id, d.Probe(now, relay.Address{ID: id}), 0
+	}
+	asked = near[0]
+	for i := range min(len(near), glancedAt) {
+		if other := near[(i+try)%min(len(near), glancedAt)]; !d.crowded(other) && (i == 0 || underWay[other] < underWay[asked]) {
+			asked = other
+		}
+	}
+	way := asked
 	if d.inStub() {
 		way = d.world.Exit
 	}
 	if d.relay.Fields.Limit(way).Thin > field.MostRoomy {
 		pause = d.airtime(way, glanceBytes*glanceShare)
 	}
-	d.glance(now, relay.Address{ID: landmark}, id)
-	return firstLookWait + d.roundTrip(way) + d.gateWait(way, 0) + d.slowness(now), pause
+	d.glance(now, relay.Address{ID: asked}, id)
+	return asked, 2*firstLookWait + d.roundTrip(way) + d.gateWait(way, 0) + d.slowness(now), pause
+}
+
+// Near reports whether a node can be asked itself, with no anchors and at little cost. A stub does that first, as its landmarks may have to ask outside.
+func (d *Directory) Near(id wire.ID) bool {
+	return d.relay.Reaches(relay.Address{ID: id}) && !d.crowded(id)
 }
 
 // Probe glances at a node by asking the node itself. It returns how long to wait for the answer.

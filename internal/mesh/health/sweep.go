@@ -22,8 +22,6 @@ const (
 	// The window is how many names are under way. It grows with each answer, and shrinks with each that has met a queue.
 	leastWindow, firstWindow, mostWindow = 8, 64, 2048
 	growth, shrinkage                    = 0.25, 1
-	// The answers to glances are long and come from near by, all at once.
-	mostGlances = 64
 )
 
 // A State is what a sweep has found out about a name.
@@ -62,6 +60,7 @@ type entry struct {
 	timers.Timer
 	Node
 	address       relay.Address
+	asked         wire.ID // by its last glance
 	key           identity.ExchangeKey
 	step          step
 	tries, misses int
@@ -79,26 +78,34 @@ type sweep struct {
 	byID   map[wire.ID]*entry
 	counts [states]int
 
-	ready           []*entry // for a try
-	timed           timers.Heap[*entry]
-	window          float64
-	flying, glances int
-	glanceAt        time.Duration
+	ready    []*entry // for a try
+	timed    timers.Heap[*entry]
+	window   float64
+	flying   int
+	glances  map[wire.ID]int // under way, by who was asked
+	glanceAt time.Duration
 }
 
 // newSweep shuffles the names, so that no town's links get all questions at once, and a short sweep favours no name.
+// Near ones go first, so that an office behind a slow radio sees its own village at once.
 func newSweep(s *Service, now, until time.Duration, names []identity.Name) *sweep {
 	seed := s.random()
-	w := &sweep{Service: s, challenge: challenge(seed[:]), began: now, until: until, all: make([]entry, len(names)), byID: map[wire.ID]*entry{}, window: firstWindow}
+	w := &sweep{Service: s, challenge: challenge(seed[:]), began: now, until: until, all: make([]entry, len(names)), byID: map[wire.ID]*entry{}, window: firstWindow, glances: map[wire.ID]int{}}
 	w.counts[Waiting] = len(names)
+	var far []*entry
 	for _, i := range identity.Dice(s.random()).Perm(len(names)) {
 		e := &w.all[i]
 		if e.Name, e.address.ID = names[i], names[i].ID(); w.byID[e.address.ID] != nil { // the authority gives no ID twice
 			w.settle(e, Silent)
 			continue
 		}
-		w.byID[e.address.ID], w.ready = e, append(w.ready, e)
+		if w.byID[e.address.ID] = e; e.Name == s.self.Certificate.Name || s.directory.Near(e.address.ID) {
+			w.ready = append(w.ready, e)
+		} else {
+			far = append(far, e)
+		}
 	}
+	w.ready = append(w.ready, far...)
 	return w
 }
 
@@ -113,7 +120,7 @@ func (w *sweep) advance(now time.Duration) (next time.Duration) {
 	for w.timed.Next() <= now {
 		w.timeOut(now, w.timed.Pop())
 	}
-	for len(w.ready) > 0 && w.flying < int(w.window) && w.glances < mostGlances {
+	for len(w.ready) > 0 && w.flying < int(w.window) {
 		if now < w.glanceAt {
 			return min(w.timed.Next(), w.glanceAt)
 		}
@@ -128,18 +135,19 @@ func (w *sweep) advance(now time.Duration) (next time.Duration) {
 	return w.timed.Next()
 }
 
-// move has an entry wait until a time. On a slow way it leaves the window, which would otherwise fill with such names.
+// move has an entry wait until a time. It leaves the window on a slow way, and for the questions after its first.
+// That would otherwise fill with names that are slow or have just gone off.
 func (w *sweep) move(e *entry, to step, until time.Duration) {
 	count := func(by int) {
 		if e.inWindow {
 			w.flying += by
 		}
 		if e.step == glancing {
-			w.glances += by
+			w.glances[e.asked] += by
 		}
 	}
 	count(-1)
-	e.step, e.inWindow = to, to != resting && !e.slow
+	e.step, e.inWindow = to, !e.slow && (to == glancing || to == asking && e.questions == 0)
 	count(1)
 	w.timed.Set(e, until)
 }
@@ -157,8 +165,8 @@ func (w *sweep) try(now time.Duration, e *entry) {
 		w.ask(now, e)
 		return
 	}
-	wait, pause := w.directory.Glance(now, e.address.ID, e.tries)
-	e.tries, e.slow, w.glanceAt = e.tries+1, e.slow || pause > 0, now+pause
+	asked, wait, pause := w.directory.Glance(now, e.address.ID, e.tries, w.glances)
+	e.asked, e.tries, e.slow, w.glanceAt = asked, e.tries+1, e.slow || pause > 0, now+pause
 	w.move(e, glancing, now+wait)
 }
 

@@ -1,0 +1,40 @@
+# Volunteers who enrol homes
+
+**Problem.** A second person could enrol homes only with a copy of the root key. That copy could also revoke any name, and two copies [gave one name twice](two-keys-for-a-name.md).
+
+## Where the delegation travels
+
+| Option | A certificate of `cape-17` | Why not |
+|---|---|---|
+| A chain in each certificate | 136 + about 110 bytes | It is in every record, first datagram and beacon. The longest datagram already fills a packet with today's certificate. Not built. |
+| The volunteer's number in it | 136 + 2 | Every decoder of 0c78beb7 would fail on the form, so its books would stop copying pages with such a record. Not built. |
+| **Nothing in it** | **136** | A node must have the delegation first. It finds that by the name's prefix. |
+
+The last has a cost only if a node can meet a certificate before the delegation. So the lines that people hand over (the certificate and the card) carry it, about 110 bytes, and a node gossips what is on
+its cards. The delegation then travels ahead of the home's first record, even if nobody announces it. A node that has lost it refuses the home as it would a forger, and the sender tries again.
+
+0c78beb7 reads such a certificate, and finds its signature wrong. On real processes its other mail went on, and the volunteer's home was reached once the nodes were upgraded. It passes no delegation on, and no
+withdrawal: that is why the manual says to upgrade first.
+
+## What a withdrawal keeps
+
+Nodes have no clock to trust, and a thief of her key writes any date or serial number that he likes. So "all before today" cannot be checked, and the withdrawal has to list what stays.
+
+- **Names alone** would let the thief give a listed name to his own keys. So her list has the certificates, in comment lines, and still serves as a list of names.
+- **A notice for each home** needs no new form, but takes over 200 bytes a home, and a network may have 8,192.
+- **A Merkle root** needs a proof in each certificate, and so a visit to each home.
+- **12 bytes of a hash for each home** was built: 14 with the signatures. The hash is salted at the withdrawal. Unsalted, the volunteer could find two certificates with one hash in 2^48 tries, list one and use the other later.
+
+A list of 500 homes does not fit a packet. Each part covers a range of hashes and holds by itself, so no order of arrival shuts out a listed home, even for a moment. Two withdrawals of one key keep what either keeps.
+So an authority that has gone back to a backup does no harm by withdrawing again, and a home that was forgotten can be let back in. The price is that a home which one withdrawal has kept can only be revoked by name.
+
+A withdrawn set is not delegated again while any name in it is given: the successor could give those names a second time.
+
+## One form for the rest
+
+Roles and the right to ask how nodes are needed signed words too. All are decrees, with one gossip and one place in the file of notices. Nodes pass on kinds that they do not know, so the next needs no upgrade of the nodes between.
+Decrees are not in the log, since a node needs them to relay before its store is open.
+
+## What a volunteer can still do
+
+Like any member that lies, she can stop mail: she can give one of her own names twice, or search for a name in her set with another's short ID. Neither gets her another's mail. Withdrawing her ends both.
