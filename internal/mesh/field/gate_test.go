@@ -1,0 +1,52 @@
+package field
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/wire"
+)
+
+const wireSlot, radioSlot = 0, 1
+
+// gateOf has so many landmarks by wire, and a radio that is that thin.
+func gateOf(landmarks int, thin uint8) *Table {
+	t := star(2)
+	t.SetLimit(0, radioSlot, Limit{Thin: thin})
+	for i := range landmarks {
+		tell(t, 0, wireSlot, advert{id: wire.ID(i+1)<<40 | 1, level: Top - 10*Neper})
+	}
+	runFor(t, 0, time.Second)
+	return t
+}
+
+func runFor(t *Table, from, to time.Duration) {
+	for now := from; now <= to; now += gateReviewGap {
+		t.Advance(now)
+	}
+}
+
+func TestALargerNetworkGatesFasterLinks(t *testing.T) {
+	for _, c := range []struct {
+		landmarks int
+		thin      uint8
+		parts     bool
+	}{{16, VeryThin, true}, {31, VeryThin - 1, false}, {32, VeryThin - 1, true}, {100, VeryThin - 3, false}, {128, VeryThin - 3, true}, {250, VeryThin - 4, false}} {
+		if got := gateOf(c.landmarks, c.thin).Parts(radioSlot); got != c.parts {
+			t.Errorf("%+v: it withholds fields: %t", c, got)
+		}
+	}
+}
+
+// The friend's weight is what a hamlet's gate has just after its fibre is back, and what a large town's has for good.
+func TestASideThatIsLittleHeavierMustStaySoToBeTheWorld(t *testing.T) {
+	table := gateOf(63, VeryThin)
+	exit := advert{id: landmark, level: Top - 10*Neper, label: label(weigh(64, landmark))<<weightShift | atGate}
+	tell(table, time.Second, radioSlot, exit)
+	if runFor(table, time.Second, gateHealsIn); table.World().Exit != 0 || table.ports[radioSlot].crossing != tellsExits {
+		t.Error("the mainland has become a stub at once")
+	}
+	if runFor(table, gateHealsIn, 2*gateHealsIn); table.World().Exit != landmark || table.ports[radioSlot].crossing == tellsExits {
+		t.Error("it never gives way")
+	}
+}
