@@ -5,7 +5,7 @@
 A village behind one radio of 5 kbit/s, and eight friends on one channel, both failed, and the lab could not say so. Scenarios had no shared channel. The simulator had one for tests, but real processes had none.
 The headline mixed mail that must take seconds with mail that must not. Two studies measured these cases with tools of their own, and both left out key-ups and collisions, which flatters a design with many small frames.
 
-[The manual](../docs/lab-radios.md) describes what was built.
+[The manual](../internal/lab/thin/README.md) describes what was built.
 
 ## Choices
 
