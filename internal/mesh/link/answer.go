@@ -12,6 +12,8 @@ import (
 const (
 	// leastReplyWait outlasts the sync that a reply waits for on a usual disk.
 	leastReplyWait = 20 * time.Millisecond
+	// slowReplyWait outlasts those of a cheap card or a busy disk, where a copy would otherwise take four packets and not two.
+	slowReplyWait = 120 * time.Millisecond
 	// On a slow wire an answer costs nearly as much as a short parcel, so it waits this long for company.
 	slowWait = 400 * time.Millisecond
 	// The answer to more bytes than this does not wait for a wire of unknown rate. It would hold up the friend's window.
@@ -34,6 +36,7 @@ type debt struct {
 type replies struct {
 	dueAt time.Duration // 0 if none is expected
 	late  float64       // the share that came later than that
+	slow  float64       // the share of the friend's that took longer than leastReplyWait
 }
 
 func (r *replies) asked(now, wait time.Duration) {
@@ -51,7 +54,20 @@ func (r *replies) sent(now time.Duration, reply bool) {
 	}
 }
 
-func (s *Set) replyWait(now time.Duration) time.Duration { return leastReplyWait + s.Lag(now) }
+// answered takes the frame that first acknowledges a parcel to which the friend was to reply.
+func (r *replies) answered(in *frame) {
+	if r.slow -= r.slow / 4; in.parcel == nil || in.ack.held > leastReplyWait {
+		r.slow += 0.25
+	}
+}
+
+// replyWait is how long the friend may hold back an acknowledgement of that urgency, if that is one that awaits a reply.
+func (s *Set) replyWait(now time.Duration, u urgency) time.Duration {
+	if u == ackWithSlowReply {
+		return slowReplyWait + s.Lag(now)
+	}
+	return leastReplyWait + s.Lag(now)
+}
 
 // owe takes a packet that came that long after the friend's last. A gap before it is reported at once, since the friend
 // may have no timer on it. On a slow wire, pings in a row have come out of a queue, and share their answers.
@@ -60,17 +76,17 @@ func (l *Link) owe(now time.Duration, f *frame, mail, gap bool, pause time.Durat
 	if u != ackLater {
 		d.packets, d.bytes, d.mail = d.packets+1, d.bytes+len(f.parcel), d.mail || mail
 	}
-	if u == ackWithReply {
-		l.replies.asked(now, l.set.replyWait(now))
+	if u.awaitsReply() {
+		l.replies.asked(now, l.set.replyWait(now, u))
 	}
 	switch m := l.medium(); {
 	case m != nil:
 		l.oweOnAir(now, m, f, gap)
 	case u != ackLater && (f.parcel != nil || pause <= l.measured(pingBytes)) && d.bytes < shortParcel && l.slowWire():
 		d.dueAt = min(d.dueAt, now+slowWait)
-	case gap && !l.meter.lossy() || u == ackNow || u == ackWithReply && l.replies.late > 0.5:
+	case gap && !l.meter.lossy() || u == ackNow || u.awaitsReply() && l.replies.late > 0.5:
 		d.dueAt = min(d.dueAt, now)
-	case u == ackWithReply:
+	case u.awaitsReply():
 		d.dueAt = min(d.dueAt, l.replies.dueAt)
 	}
 }
@@ -127,6 +143,8 @@ func (l *Link) urgencyOf(now time.Duration, c *carried) urgency {
 		return ackNow
 	case c.Lazy || s.owed.packets > 0 && l.meter.failureRate() < reliable:
 		return ackLater
+	case c.Answered && l.replies.slow > 0.4 && l.Speaks(ThinRevision) && l.medium() == nil: // two in a row show a slow disk
+		return ackWithSlowReply
 	case c.Answered:
 		return ackWithReply
 	}

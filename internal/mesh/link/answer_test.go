@@ -52,6 +52,16 @@ func TestAQuestionAndItsReplyAreTwoPackets(t *testing.T) {
 	}
 }
 
+func TestAReplyFromASlowDiskCarriesTheAcknowledgementToo(t *testing.T) {
+	s := joined(t, 1, 1, radio.Conditions{Delay: 8 * ms, KbitPerS: 1000})
+	s.converse(t, 10, 80*ms)
+	before := s.packets()
+	s.converse(t, 100, 80*ms)
+	if packets := s.packets() - before; packets > 202 {
+		t.Errorf("%d packets", packets)
+	}
+}
+
 func TestALostReplyIsSoonSentAgain(t *testing.T) {
 	for seed := range uint64(10) {
 		s := joined(t, seed, 1, radio.Conditions{Delay: 8 * ms, KbitPerS: 1000, Loss: 0.04})
@@ -62,12 +72,14 @@ func TestALostReplyIsSoonSentAgain(t *testing.T) {
 }
 
 func TestNoAlarmWaitsForRepliesThatComeLate(t *testing.T) {
-	s := joined(t, 1, 1, radio.Conditions{Delay: 8 * ms, KbitPerS: 1000})
-	s.converse(t, 20, 50*ms)
-	before := s.stations[0].alarms + s.stations[1].alarms
-	s.converse(t, 100, 50*ms)
-	if alarms := s.stations[0].alarms + s.stations[1].alarms - before; alarms > 0 {
-		t.Errorf("%d alarms", alarms)
+	for _, sync := range []time.Duration{50 * ms, 200 * ms} {
+		s := joined(t, 1, 1, radio.Conditions{Delay: 8 * ms, KbitPerS: 1000})
+		s.converse(t, 20, sync)
+		before := s.stations[0].alarms + s.stations[1].alarms
+		s.converse(t, 100, sync)
+		if alarms := s.stations[0].alarms + s.stations[1].alarms - before; alarms > 0 {
+			t.Errorf("%d alarms with syncs of %s", alarms, sync)
+		}
 	}
 }
 

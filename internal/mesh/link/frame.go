@@ -12,10 +12,13 @@ import (
 type urgency uint8
 
 const (
-	ackLater     urgency = iota // with whatever is sent next
-	ackNow                      // at once
-	ackWithReply                // with the reply to its parcel, or after a short wait for one
+	ackLater         urgency = iota // with whatever is sent next
+	ackNow                          // at once
+	ackWithReply                    // with the reply to its parcel, or after a short wait for one
+	ackWithSlowReply                // the same with a longer wait; before ThinRevision it is read as ackNow
 )
+
+func (u urgency) awaitsReply() bool { return u >= ackWithReply }
 
 // A frame is the plain text of a sealed packet. Numbers travel as their low bits.
 type frame struct {
@@ -163,9 +166,6 @@ func readFrame(b []byte) (f frame, err error) {
 
 func (f *frame) readRest(r *wire.Reader, flags byte) {
 	f.urgency, f.grade = urgency(flags&urgencyMask), min(grade(flags>>gradeShift), ruined)
-	if f.urgency > ackWithReply {
-		f.urgency = ackNow
-	}
 	f.ack = ack{held: time.Duration(r.Int(int(longestHeld/heldUnit))) * heldUnit, first: flags&flagFirst != 0, shared: flags&flagShared != 0}
 	if flags&flagMissing != 0 {
 		f.ack.missing = uint32(r.Byte())<<16 | uint32(r.Uint16())

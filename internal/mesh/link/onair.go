@@ -107,7 +107,7 @@ func (l *Link) oweOnAir(now time.Duration, m *medium, f *frame, gap bool) {
 	case f.parcel == nil:
 		d.dueAt = min(d.dueAt, now)
 	case f.parts > 0 || d.bytes >= shortParcel:
-		d.dueAt = min(d.dueAt, now+l.set.replyWait(now))
+		d.dueAt = min(d.dueAt, now+l.set.replyWait(now, ackWithReply))
 	case !l.Speaks(ThinRevision): // its timers allow for no more
 		d.dueAt = min(d.dueAt, now+min(slowWait, m.ackWait()))
 	default:
