@@ -228,7 +228,7 @@ func (s *switchboard) advance(now time.Duration) (next time.Duration) {
 // waitingFor is for a letter in its role's own queue.
 func (s *switchboard) waitingFor(m *message) string {
 	switch first := m.to.queue.open.first; {
-	case !s.isRole(m.role):
+	case len(s.hunt(m.role).members()) == 0:
 		return mail.ForName
 	case !m.pending() || m.posting == astray || first.posting == astray:
 		return mail.ForMembers
