@@ -26,6 +26,7 @@ const bodyHead = "role letter %d "
 type Set struct {
 	Scenario *scenario.Scenario
 	Seed     uint64
+	Members  []int // at first, or nil to have them drawn
 	// Net is set before the scenario plays.
 	Net *sim.Network
 	// Log, if set, is told of each call and its answer.
@@ -93,6 +94,9 @@ func (s *Set) Start(index int, clock func() time.Duration) sim.Program {
 		if f.Action == scenario.Kill && f.Target == index && d.Chance(0.7) {
 			c.times = append(c.times, f.At-d.Duration(time.Millisecond, 3*time.Second))
 		}
+		if (f.Action == scenario.Snapshot || f.Action.LosesDisk()) && f.Target == index && s.Members != nil {
+			c.times = append(c.times, f.At-d.Within(time.Second), f.At-d.Within(20*time.Second))
+		}
 	}
 	for range draw.OneOf(d, 0, d.Count(1, 30)) {
 		at := d.Within(s.Scenario.LastRow())
@@ -124,6 +128,12 @@ func (s *Set) appoint() {
 		return members
 	}
 	s.rosters = []roster{{0, identity.Role{Members: drawMembers()}}}
+	if s.Members != nil {
+		s.rosters[0].Members = nil
+		for _, v := range s.Members {
+			s.rosters[0].Members = append(s.rosters[0].Members, s.name(v))
+		}
+	}
 	if s.dice.Chance(0.2) {
 		s.rosters = append(s.rosters, roster{s.dice.Within(s.Scenario.LastRow()), s.rosters[0].With(drawMembers())})
 	}
@@ -175,6 +185,10 @@ func (c *caller) compose(n *node.Node, now time.Duration) *letter {
 	}
 	if d.Chance(0.3) {
 		l.againAt = at + d.Duration(time.Millisecond, 2*time.Minute)
+	}
+	loses := func(f scenario.Fault) bool { return f.Action.LosesDisk() && f.Target == c.index && f.At > at }
+	if i := slices.IndexFunc(s.Scenario.Faults, loses); i >= 0 && d.Chance(0.3) {
+		l.againAt = s.Scenario.Faults[i].At + d.Duration(5*time.Second, time.Minute)
 	}
 	if d.Chance(0.05) {
 		l.cancelAt = at + d.Duration(time.Millisecond, 30*time.Second)

@@ -1,17 +1,63 @@
 package search
 
 import (
+	"slices"
+	"time"
+
 	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// rolesTrial is the trial of another aim, with programs that write to a role. Their judge needs clients that read each entry once.
+// rolesTrial is mostly the trial of another aim, with programs that write to a role. Their judge needs clients that read each entry once.
 func rolesTrial(seed uint64) Trial {
 	d := newDice(wire.Mix(seed + 2))
+	if seed%3 == 0 {
+		return shiftsTrial(seed, d)
+	}
 	t := aimedTrial(seed, draw.OneOf(d, AtFlood, AtFlood, AtMail, AtMail, AtHistory, AtDisks))
 	quicken(t.Scenario) // the judge of other mail's delays does not know of their load
 	t.Plots, t.Aim = append(t.Plots, "as "+t.Aim.String()), AtRoles
 	t.Apps, t.Clients = false, scenario.WithCursor
+	return t
+}
+
+// shiftsTrial has the members take turns to be on, while a sender loses history together with its friends. Only then can a
+// letter go to one member, be forgotten, and be taken for new while another is on.
+func shiftsTrial(seed uint64, d dice) Trial {
+	t := Trial{Seed: seed, Aim: AtRoles, Plots: []string{"shifts"}, Clients: scenario.WithCursor, Scenario: &scenario.Scenario{Towns: []string{""}}}
+	var sender int
+	for len(t.Members) < 2 {
+		t.Nodes, t.Links, t.Members = nil, nil, nil
+		t.Shape = d.graph(t.Scenario, mostFloodNodes)
+		sender = d.IntN(len(t.Nodes))
+		for _, v := range d.Perm(len(t.Nodes)) {
+			if v != sender && len(t.Members) < 3 && !slices.ContainsFunc(t.Edges()[sender], func(e scenario.Edge) bool { return e.Friend == v }) {
+				t.Members = append(t.Members, v)
+			}
+		}
+	}
+	quicken(t.Scenario)
+	p, storm := newPlanner(d, t.Scenario), d.Duration(time.Minute, 3*time.Minute)
+	for _, member := range t.Members {
+		for at := d.Within(10 * time.Second); at < storm; at += d.Duration(5*time.Second, 30*time.Second) {
+			back := at + d.Duration(5*time.Second, time.Minute)
+			p.restart(member, at, back)
+			at = back
+		}
+	}
+	for range d.Count(1, 3) {
+		at, loss := d.Within(storm), draw.OneOf(d, scenario.Wipe, scenario.Rollback, scenario.Rollback)
+		before := max(0, at-d.Duration(time.Second, 40*time.Second))
+		for _, e := range append([]scenario.Edge{{Friend: sender}}, p.edges[sender]...) {
+			if e.Friend == sender || d.Chance(0.9) {
+				p.add(before, scenario.Snapshot, e.Friend, plain)
+				p.restart(e.Friend, at, at+d.Duration(ms, 5*time.Second), scenario.Fault{Action: loss})
+			}
+		}
+	}
+	d.correspondence(t.Scenario, storm, false)
+	p.finish()
+	d.aftermath(t.Scenario)
 	return t
 }

@@ -82,7 +82,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	if t.Apps {
 		options.Programs = apps.Start
 	}
-	callers := rolecheck.Set{Scenario: s, Seed: t.Seed, Log: log}
+	callers := rolecheck.Set{Scenario: s, Members: t.Members, Seed: t.Seed, Log: log}
 	if t.Aim == AtRoles {
 		options.Programs = callers.Start
 	}

@@ -61,6 +61,7 @@ type Trial struct {
 	Shape   string
 	Plots   []string
 	Dead    []int // nodes that are never started again
+	Members []int // of the role, if they are not drawn as it runs
 	Clients scenario.Clients
 	Unasked bool // every node has ask_first = false
 	Apps    bool // programs call each node's applications

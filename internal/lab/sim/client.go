@@ -55,7 +55,10 @@ type place struct {
 }
 
 // A call is one that may take effect although a kill breaks it.
-type call struct{ broken func() }
+type call struct {
+	broken    func()
+	abandoned bool // as the scenario ended, though its node may run on and answer
+}
 
 // A watched message is one whose state a client with no cursor asks for by its id.
 type watched struct {
@@ -115,7 +118,9 @@ func request[T any](c *client, ask func(done func(T, error)), done func(T, error
 	c.calls = append(c.calls, this)
 	ask(func(answer T, err error) {
 		i := slices.Index(c.calls, this)
-		if i < 0 {
+		if i < 0 && this.abandoned {
+			return
+		} else if i < 0 {
 			panic("a call was answered twice")
 		}
 		c.calls = slices.Delete(c.calls, i, i+1)
