@@ -9,7 +9,7 @@ A restored node fetched its mail from friends that its backup lacked, and then d
 | Option | Result |
 |---|---|
 | Keep the callers that the catch-up has linked | It costs nothing, but the sealed list of holders does not tell a friend from a former one, and has no addresses. Not built. |
-| **A row for each friend, written when the settings change** | About 400 bytes for each friend, once. It waits for a link, and on a node with a radio for 10 minutes after a start. |
+| **A row for each friend, written when the settings change** | About 400 bytes for each friend, once. It waits for a link, and on a node with a slow one for 10 minutes after a start. Rows then go 30 s apart. |
 
 A friend that the log has and the settings lack was either made after the backup, or deleted by hand before a lost disk. The log cannot tell which.
 Its own sign of a restore ends with the catch-up, so a kill just then would lose the friends. So a restore leaves `restored.friends` in the folder until they are back. That is a marker file, but of a fact about the folder.
@@ -39,10 +39,10 @@ The test of dormant tokens found that the first version would have given the key
 
 The guess that a local row costs friends nothing was wrong. They get no line, but a blanked batch needs a nonce of its own, and the rows that are merged need drops. Rows that take turns under 24 names would need no drops, and save about 19 of the 64 bytes. That is not built.
 
-A line takes 15 bytes in bulk, and about 35 with a key and a new name. An export of 100,000 took 0.6 to 1.2 s, and one of 50 took 2 ms, or 16 by the command. It sorts in memory, with a peak of 69 MiB, which is why the budget is a 32nd of the memory for mail.
+A line takes 15 bytes in bulk, and about 35 with a key and a new name. An export of 100,000 took 0.6 to 2.9 s by the API, 1.2 to 1.6 by the command and 0.6 from the page. One of 50 took 2, 7 to 22 and 65 ms. It sorts in memory, with a peak of 64 to 81 MiB, which is why the budget is a 32nd of the memory for mail.
 
 A line has the place at which its message entered the log, so the conversations' own tombstones hide it. No erasure rewrites a row. The names and dates of erased lines stay on the disk until they are old, as those of outcomes do.
 
 ## Muting
 
-A muted name's call for help does not ring either, since any sender can word one. The page says so before it mutes, and the tally still lists the name. Where two calls have no order, the name rings. Muting took 2 to 4 ms, with 50 messages or 100,000 behind it.
+A muted name's call for help does not ring either, since any sender can word one. The page says so before it mutes, and the tally still lists the name. Where two calls have no order, the name rings. Muting took 2 to 20 ms, and under 0.2 s from the page, with 50 messages or 100,000 behind it.

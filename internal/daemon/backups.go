@@ -19,8 +19,10 @@ import (
 const (
 	// friendsPause is the pace of tries while the log lacks a change of the friends.
 	friendsPause = time.Second
-	// radioPatience keeps new entries off a radio while its links begin, which can take all of its airtime.
-	radioPatience = 10 * time.Minute
+	// Entries go one at a time over slow links, and not while those begin, which can take all of a radio's airtime.
+	slowFriendsPause = 30 * time.Second
+	slowStart        = 10 * time.Minute
+	slowKbitPerS     = 256
 )
 
 // sealing allows one backup at a time, since each takes 32 MiB.
@@ -78,12 +80,12 @@ func (d *daemon) keepFriendsLogged(ctx context.Context) {
 		var opened, edited <-chan struct{}
 		d.locked(func() { opened, edited = d.pages.opened.next(), d.friends.edited.next() })
 		var again <-chan time.Time
-		behind, err := d.logFriends()
+		wait, err := d.logFriends()
 		if _, closed := errors.AsType[*mail.Closed](err); closed || d.halted.Load() {
 			err = nil
 		}
-		if d.unsound.set("adding the friends that the backup lacked", err); behind || err != nil {
-			again = time.After(friendsPause)
+		if d.unsound.set("adding the friends that the backup lacked", err); wait > 0 || err != nil {
+			again = time.After(max(wait, friendsPause))
 		}
 		select {
 		case <-ctx.Done():
@@ -94,15 +96,15 @@ func (d *daemon) keepFriendsLogged(ctx context.Context) {
 	}
 }
 
-// logFriends reports whether the log was behind. A restored folder first takes the friends that only the log has.
-func (d *daemon) logFriends() (behind bool, _ error) {
+// logFriends returns when to look again, or 0 if the log had all. A restored folder first takes the friends that only the log has.
+func (d *daemon) logFriends() (wait time.Duration, _ error) {
 	var logged map[identity.Name]string
 	read := func(now time.Duration) (err error) { logged, err = spare.Friends(d.node, now); return err }
 	if folder.MayLackFriends(d.options.Dir) {
 		if err := d.read(read); err != nil {
-			return false, err
+			return 0, err
 		} else if err := d.regainFriends(logged); err != nil {
-			return false, err
+			return 0, err
 		}
 	}
 	err := d.read(func(now time.Duration) error {
@@ -113,16 +115,36 @@ func (d *daemon) logFriends() (behind bool, _ error) {
 		if err := read(now); err != nil {
 			return err
 		}
-		// With no link, an entry would only be a write that lacks its copy.
-		waits := !slices.ContainsFunc(d.friends.list, func(f *friend) bool { return f.up }) || now < radioPatience && d.friends.radios() != nil
-		for _, name := range spare.Changed(logged, configured) {
-			if behind = true; !waits || configured[name] == "" {
-				spare.SetFriend(d.node, now, name, configured[name], func(error) {}) // the next look finds a refusal
+		changed := spare.Changed(logged, configured)
+		pause, most := d.friendsPace(now, len(changed))
+		for _, name := range changed {
+			if wait = pause; configured[name] != "" {
+				if most--; most < 0 {
+					continue
+				}
 			}
+			spare.SetFriend(d.node, now, name, configured[name], func(error) {}) // the next look finds a refusal
 		}
 		return nil
 	})
-	return behind, err
+	return wait, err
+}
+
+// friendsPace says how many of so many entries may be written now, and when more may. It needs the mutex, and an open log.
+func (d *daemon) friendsPace(now time.Duration, entries int) (pause time.Duration, most int) {
+	const bytesEach = 512
+	tables, _ := d.node.State(now)
+	isSlow := func(kbitPerS int) bool { return 0 < kbitPerS && kbitPerS < slowKbitPerS }
+	switch {
+	case !slices.ContainsFunc(d.friends.list, func(f *friend) bool { return f.up }): // an entry would only be a write that lacks its copy
+		return friendsPause, 0
+	case d.friends.radios() == nil && tables.CopiesQuickly(now, entries*bytesEach) &&
+		!slices.ContainsFunc(d.friends.list, func(f *friend) bool { return isSlow(f.KbitPerS) || isSlow(f.CapKbitPerS) }):
+		return friendsPause, entries
+	case now < slowStart:
+		return slowFriendsPause, 0
+	}
+	return slowFriendsPause, 1
 }
 
 func (d *daemon) regainFriends(logged map[identity.Name]string) error {
