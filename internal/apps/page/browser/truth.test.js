@@ -120,7 +120,7 @@ test("no link is promised without an address, and a friend that is back is not c
   await goTo(page, "Friends");
   agree(page);
   await page.getByRole("button", { name: "Remove home" }).press("Enter");
-  await see(page, "#friend-list output", "no longer a friend", "voltmesh backup");
+  await see(page, "#friend-list output", "no longer a friend", "make a new one under This node");
   await page.getByLabel("Their card").fill(card);
   await page.getByRole("button", { name: "Add friend" }).press("Enter");
   await see(page, "#add output", "neither card has an address");
