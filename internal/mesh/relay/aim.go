@@ -18,7 +18,7 @@ func (p *Packet) short() bool {
 
 func (r *Relay) idle(slot int) bool {
 	port := &r.ports[slot]
-	return port.state == link.Up && port.toll.Nepers == 0 && r.wait(slot) <= freeWait
+	return port.state == link.Up && port.toll.Nepers == 0 && port.tardy == 0 && r.wait(slot) <= freeWait
 }
 
 // takeAim is for this node's own packets.
