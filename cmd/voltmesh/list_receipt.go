@@ -18,7 +18,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// oldReceiptPrefix is what 891f273 wrote when it told of an alert by a refusal.
+// oldReceiptPrefix is what v0.4 wrote when it told of an alert by a refusal.
 const oldReceiptPrefix = "refused-"
 
 // checkReceipt lets an alert start only if the node's last one with that text and those names has a receipt. So a lost

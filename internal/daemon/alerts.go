@@ -134,7 +134,7 @@ func (d *daemon) endImport(file lists.OldFile, told *[]string) bool {
 	return damaged
 }
 
-// makeUpReceipts is for the first boot after 891f273, whose commands left none. If the node has lost nothing since one of its
+// makeUpReceipts is for the first boot after v0.4, whose commands left none. If the node has lost nothing since one of its
 // alerts began, that run has either finished or still has its file.
 func (d *daemon) makeUpReceipts(ctx context.Context) {
 	for {

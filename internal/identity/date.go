@@ -17,7 +17,7 @@ const (
 )
 
 // A Date is an authority's word on when it issued a notice. It keeps the order of notices whose generations do not, as
-// the authority went back to a backup between them. It is signed apart and comes after its notice, so that 9ca07a8 reads
+// the authority went back to a backup between them. It is signed apart and comes after its notice, so that v0.5 reads
 // that and skips this. The zero value stands for no date.
 type Date struct {
 	Micros    uint64 // since 1970, but above all that the authority remembers for the name

@@ -20,7 +20,7 @@ const MaxText = 64 << 10
 
 const (
 	lineVersion = '1'
-	// decreeVersion is that of a line with a decree in it. 0c78beb7 then says that the line is of a later version, and not that it is damaged.
+	// decreeVersion is that of a line with a decree in it. v0.6 then says that the line is of a later version, and not that it is damaged.
 	decreeVersion = '2'
 
 	lineAlphabet = "abcdefghijklmnopqrstuvwxyz234567"

@@ -34,7 +34,7 @@ type Notice struct {
 	Generation Generation
 	Keys       PublicKeys // zero if those of that generation are revoked
 	Signature  Signature
-	Date       Date // zero if 9ca07a8 has issued it or passed it on
+	Date       Date // zero if v0.5 has issued it or passed it on
 }
 
 // IssueNotice makes a notice with the authority's keys.

@@ -38,19 +38,19 @@ package mail
 //   - An orderly stop helps a move only if it could be noted. That fails if the folder's disk was full from the start,
 //     or keeps no birth times, as with overlayfs. At an upgrade it is enough that the friend has had to catch up.
 //   - A friend that lacks the node's card cannot show what it erased if it has lost a disk, removed the card under
-//     843aa44, or adds it again after 30 days while the node is broken.
+//     v0.3, or adds it again after 30 days while the node is broken.
 //   - A carried letter is unknown for an earlier loss at its destination unless clocks show that it came after that.
 //   - A letter that only lacked room at the friends is sent again, unless it was just arriving, is past its deadline, or
 //     was followed by one that had a copy.
-//   - Two trips by courier take less: a friend that restarted, failed or ran 891f273, or a catch-up under an earlier release.
+//   - Two trips by courier take less: a friend that restarted, failed or ran v0.4, or a catch-up under an earlier release.
 //   - The status warns of friends with no room. While a blackout's backlog is being copied, it says only "covered: false".
 //   - A letter that never left can be unknown when its disk comes back, if that is an older copy or was away for long.
 //
 // An id with no record. The page is affected only for a message that was written before the catch-up. An alert on a disk
 // that comes back goes on even if a second try has ended meanwhile, once the node has forgotten that try.
 //
-// A lost place. A node goes on without a disk that is absent at its first start after an upgrade from e73af8b or over old
-// files, unless a mount table lists it. From e73af8b, an empty mount point that is bound to data/ is enough. So is an
+// A lost place. A node goes on without a disk that is absent at its first start after an upgrade from v0.1 or over old
+// files, unless a mount table lists it. From v0.1, an empty mount point that is bound to data/ is enough. So is an
 // old store that gives read errors for over 30 s. Incoming mail comes
 // twice only if a further loss takes its acknowledgement and every record of the catch-up, and its reader has no cursor
 // or has had a [LostPlace], which takes over 32 older letters or five further catch-ups. Outgoing mail fails before its deadline if:
@@ -72,5 +72,5 @@ package mail
 // Unmeasured time. Small differences between links' two directions add up along a path. A courier's wrong clock makes a
 // letter fail early only if an end's clock is wrong too.
 //
-// Earlier releases. The node's own name in an alert of 843aa44 can end as unknown. A bulletin's age does not say that it
-// may be wrong if 0c78beb7 sent it again after a lost disk, or took it over a link that is seconds slower one way.
+// Earlier releases. The node's own name in an alert of v0.3 can end as unknown. A bulletin's age does not say that it
+// may be wrong if v0.6 sent it again after a lost disk, or took it over a link that is seconds slower one way.

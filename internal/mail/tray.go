@@ -15,7 +15,7 @@ type Tray uint64
 const (
 	// OwnTray has the node's own mail.
 	OwnTray Tray = iota
-	// MarkedTray is the part of that which answers a message. Up to 0c78beb7, mail for a person whom the node did not have went there too.
+	// MarkedTray is the part of that which answers a message. Up to v0.6, mail for a person whom the node did not have went there too.
 	MarkedTray
 	// PorterTray has what porters write to each other. It is kept apart and limited as a person's is.
 	PorterTray

@@ -19,7 +19,7 @@ const (
 	OfPerson, OfToken = "person-", "token-"
 
 	gone    = "-"
-	unknown = "?" // 0c78beb7 logged no places
+	unknown = "?" // v0.6 logged no places
 )
 
 func labelled(place string) bool {
@@ -33,7 +33,7 @@ type entry struct {
 	place   string
 }
 
-// join never undoes a revocation, except as 0c78beb7 did: it let a pass be written by hand again, with a higher serial.
+// join never undoes a revocation, except as v0.6 did: it let a pass be written by hand again, with a higher serial.
 func (e entry) join(other entry) entry {
 	if other.serial > e.serial {
 		e, other = other, e

@@ -88,7 +88,7 @@ func (r *Register) number(date time.Time) {
 	highest, labels := map[string]uint32{}, []access.Pass{}
 	for pass, e := range r.entries {
 		if labelled(e.place) {
-			counted := r.entries[access.DigestOf("place "+e.place).Pass()] // where 0c78beb7 kept the highest
+			counted := r.entries[access.DigestOf("place "+e.place).Pass()] // where v0.6 kept the highest
 			highest[e.place], labels = max(highest[e.place], e.serial, counted.serial), append(labels, pass)
 		}
 	}

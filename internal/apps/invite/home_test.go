@@ -186,14 +186,14 @@ func (h *home) All() (all []client.Invitation, err error) {
 
 func (h *home) book() *book { b, _ := h.porter.read(h.running()); return b }
 
-// oldFile is the book as 0c78beb7 would have saved it.
+// oldFile is the book as v0.6 would have saved it.
 func (h *home) oldFile() []byte {
 	b := h.book()
 	file, _ := json.Marshal(map[string]any{"Clock": b.Clock, "Wall": b.Wall, "Talks": b.talks})
 	return file
 }
 
-// upgrade restarts a home with such a file, and the words that 0c78beb7 had listed as taken back.
+// upgrade restarts a home with such a file, and the words that v0.6 had listed as taken back.
 func (h *home) upgrade(file []byte, takenBack ...string) {
 	h.restart()
 	h.porter.Import(h.running(), file, func(word string) bool { return slices.Contains(takenBack, word) }, func(error) {})

@@ -24,7 +24,7 @@ type row struct {
 	reading
 	Talk talk `json:",omitzero"`
 
-	// 0c78beb7 logged only invitations that waited for the owner, in these fields.
+	// v0.6 logged only invitations that waited for the owner, in these fields.
 	Keys   identity.Generation `json:",omitzero"`
 	Letter letter              `json:",omitzero"`
 	Left   time.Duration       `json:",omitzero"`
@@ -62,7 +62,7 @@ func merge(older, newer []byte) []byte {
 }
 
 // Import takes the file in which earlier releases kept their book, and must come before all other calls. A row that is
-// newer than those releases stays. 0c78beb7 listed apart the words that were taken back, in case the file was an old copy.
+// newer than those releases stays. v0.6 listed apart the words that were taken back, in case the file was an old copy.
 func (p *Porter) Import(now time.Duration, file []byte, takenBack func(word string) bool, done func(error)) {
 	var old struct {
 		reading
@@ -78,7 +78,7 @@ func (p *Porter) Import(now time.Duration, file []byte, takenBack func(word stri
 	}
 	all, undated := group{done: done}, old.Clock.IsZero()
 	for i, t := range old.Talks {
-		if undated { // 9ca07a8 noted none of these
+		if undated { // v0.5 noted none of these
 			old.reading, t.Told = reading{p.Host.Wall(), p.Host.Wall()}, true
 			t.Keys, _ = p.Host.Keys(t.Name)
 		}

@@ -127,7 +127,7 @@ func renewIfImaged(dir string) (renewed bool, _ error) {
 		return false, originErr
 	}
 	shared := []string{ownCertificateFile}
-	// A key that has neither joined nor run stands for nothing yet. But 0c78beb7 kept no marks, and its key may await a certificate.
+	// A key that has neither joined nor run stands for nothing yet. But v0.6 kept no marks, and its key may await a certificate.
 	if len(origin) > 0 && !Joined(dir) && IsNew(dir) {
 		shared = append(shared, SettingsFile, TokenFile, KeyFile)
 	}

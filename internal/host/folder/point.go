@@ -18,7 +18,7 @@ import (
 const (
 	diskTokenPrefix = "disk-"
 	stubPrefix      = "data."
-	// pointFile is where release 891f273 noted a mount point.
+	// pointFile is where release v0.4 noted a mount point.
 	pointFile = "data.point"
 )
 

@@ -71,7 +71,7 @@ func checkOwner(nodeDir string, owner identity.Certificate) (unproven bool, _ er
 // Vouched reports whether the node's folder has a [folder.VouchedFile].
 func Vouched(nodeDir string) bool { return exists(filepath.Join(nodeDir, folder.VouchedFile)) }
 
-// cacheOwner reads the checksums of the cache of release 843aa44, which begin with its node's certificate. One that
+// cacheOwner reads the checksums of the cache of release v0.3, which begin with its node's certificate. One that
 // fails may be damage. Two that fail by the same difference in that beginning are another certificate's.
 func cacheOwner(nodeDir string, owner identity.Certificate) (ours, others bool) {
 	label, cache := crc32.ChecksumIEEE(owner.Append([]byte("voltmesh cache 1"))), NewCache(nodeDir)

@@ -130,7 +130,7 @@ func TestNoFriendsNamePassesForAFileOfTheStore(t *testing.T) {
 	}
 }
 
-// earlyClinic is the folder of a node of 245135b whose store has no trace of it.
+// earlyClinic is the folder of a node of v0.2 whose store has no trace of it.
 func earlyClinic(t *testing.T) (*rig, string) {
 	dir := t.TempDir()
 	must(t, fixture.Format2.Unpack(dir))

@@ -109,7 +109,7 @@ const (
 	senderGaps            // a sender may become whole without one of its letters
 	senderImage           // a sender may go back to an image
 	image                 // and so may the destination
-	earlierSender         // the first sender runs 0c78beb7, and may be upgraded
+	earlierSender         // the first sender runs v0.6, and may be upgraded
 	earlierFriend         // the first friend runs it
 	restores              // the destination comes back from a backup, so it is in doubt, and the last friend is made only then
 )

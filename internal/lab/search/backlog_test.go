@@ -64,7 +64,7 @@ func drainRates(h *history.History, repair time.Duration) []float64 {
 
 // With headers, a body's copies take 2.5 times its size on a name's links, or 1.25 times if it has one friend.
 // Senders can get even shares by luck, so the case that compares near and far ones is played more than once.
-// On slow links a share is only about 35 letters, and 3 dice in 100 make two shares uneven, as they did at 0c78beb7.
+// On slow links a share is only about 35 letters, and 3 dice in 100 make two shares uneven, as they did at v0.6.
 func TestABacklogDrainsNearlyAsFastAsTheKeepersCanCopyIt(t *testing.T) {
 	long.Test(t)
 	for name, c := range map[string]struct {

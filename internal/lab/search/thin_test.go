@@ -22,7 +22,7 @@ func TestLargeLettersOnSlowLinksAreOnTime(t *testing.T) {
 }
 
 // A longest letter needs two spells of a fitful link of 10 kbit/s, with under a second to spare. If it misses that, it is
-// minutes late. About 15% of all dice do, and 40% did at 0c78beb7: see journal/seeds-that-passed-by-luck.md.
+// minutes late. About 15% of all dice do, and 40% did at v0.6: see journal/seeds-that-passed-by-luck.md.
 func TestALargeLetterOftenCrossesAFitfulLinkInTwoSpells(t *testing.T) {
 	long.Test(t)
 	t.Parallel()

@@ -103,7 +103,7 @@ func TestBacklogsCrossThinBridgesInTime(t *testing.T) {
 }
 
 // These seeds pass or fail by the luck of their dice. So each is played with several, and may be only late, and little
-// more so than at 0c78beb7. journal/seeds-that-passed-by-luck.md has the rates.
+// more so than at v0.6. journal/seeds-that-passed-by-luck.md has the rates.
 func TestSeedsThatAreLateWithSomeDice(t *testing.T) {
 	long.Test(t)
 	t.Parallel()

@@ -26,7 +26,7 @@ func (s *Sender) query(now time.Duration, r recipient, number mark.Mark, bar *ma
 
 // After a catch-up, an alert cannot say by itself that its unsent names never had it. A cancelled letter would settle that,
 // but its refusal would also hold for every later list with the key. So once the alert has ended, each such name is asked
-// for a bar, and then expires with no letter. A name on 891f273 hears only a query, and says that it has no verdict.
+// for a bar, and then expires with no letter. A name on v0.4 hears only a query, and says that it has no verdict.
 
 func (s *Sender) askForBar(now time.Duration, r recipient) {
 	a := r.of

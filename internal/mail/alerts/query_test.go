@@ -75,7 +75,7 @@ func TestANameThatHasALostLetterGetsACancel(t *testing.T) {
 	s.farIs(mail.Unconfirmed, true)
 }
 
-// The first two are what 891f273 says.
+// The first two are what v0.4 says.
 func TestOnlyABarThatEveryFriendHasExpiresAName(t *testing.T) {
 	for _, verdict := range []letter.Verdict{letter.Missing, letter.Forgotten, letter.Stopped} {
 		s := queried(t)
@@ -86,7 +86,7 @@ func TestOnlyABarThatEveryFriendHasExpiresAName(t *testing.T) {
 	}
 }
 
-// 891f273 knows no bars, and would refuse only a letter.
+// v0.4 knows no bars, and would refuse only a letter.
 func TestANameOnAnEarlierReleaseIsSettledAfterACatchUp(t *testing.T) {
 	knownissue.Expect(t, "An alert's end waits for its sender's friends")
 	s := queried(t)

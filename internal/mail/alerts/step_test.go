@@ -164,7 +164,7 @@ func TestNoLaterRecordRevivesTheLetterOfAnEndedAlert(t *testing.T) {
 	}
 }
 
-// 891f273 let an alert's end stand for the lapses that it had yet to write.
+// v0.4 let an alert's end stand for the lapses that it had yet to write.
 func TestAnEndThatWasWrittenAloneStopsItsLetters(t *testing.T) {
 	s, a := newScript(t), alertTo("long", 100)
 	s.absent = true

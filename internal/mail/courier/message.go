@@ -104,7 +104,7 @@ const (
 	never
 )
 
-// A word is what a taker adds to its status. It is zero from 9ca07a8.
+// A word is what a taker adds to its status. It is zero from v0.5.
 type word struct {
 	past     mark.Term // never 0, and another once a lost disk may have taken some of its records
 	receipts bool      // it has one for the pouch's sender

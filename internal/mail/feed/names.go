@@ -45,7 +45,7 @@ func ParseNames(cursor string) (n Names, err error) {
 		return n, nil
 	}
 	n.list, err = base64.RawURLEncoding.DecodeString(parts[1])
-	n.overflowed = n.full() // unless it says otherwise, which those of 0c78beb7 cannot
+	n.overflowed = n.full() // unless it says otherwise, which those of v0.6 cannot
 	if err == nil && len(parts) == 4 {
 		n.gaps, err = parseGaps(parts[2])
 	}
@@ -95,7 +95,7 @@ func (n Names) Incomplete(log *maillog.Log) bool { return n.overflowed && n.over
 func trayMark(tray mail.Tray) string { return namesMark + strconv.FormatUint(uint64(uint32(tray)), 36) }
 
 // OfAnotherTray reports whether a client's whole cursor is. It has then passed mail that it never listed.
-// Those of 9ca07a8 do not say.
+// Those of v0.5 do not say.
 func OfAnotherTray(cursor string, tray mail.Tray) bool {
 	return strings.Count(cursor, namesMark) > 1 && !strings.HasSuffix(cursor, trayMark(tray))
 }

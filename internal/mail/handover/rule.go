@@ -23,7 +23,7 @@ type Tenure struct {
 	letter.Postmark
 }
 
-// Inherited completes a tenure that began under 9ca07a8, which noted only its age. That age at the upgrade is believed
+// Inherited completes a tenure that began under v0.5, which noted only its age. That age at the upgrade is believed
 // if a letter is of that release too, or if doubt had ended by then.
 func (t Tenure) Inherited(atUpgrade, today time.Duration, p letter.Postmark) Tenure {
 	if today > t.Held { // a clock that is wrong since a restart has moved both alike
@@ -37,7 +37,7 @@ func (t Tenure) Inherited(atUpgrade, today time.Duration, p letter.Postmark) Ten
 	return t
 }
 
-// Covers reports whether a letter of that age was written within a tenure. One of 9ca07a8 has the zero postmark.
+// Covers reports whether a letter of that age was written within a tenure. One of v0.5 has the zero postmark.
 func (t Tenure) Covers(age time.Duration, p letter.Postmark) (covers, sure bool) {
 	byAge, byDate, dated := t.Held-age, p.Date-t.Date, p.Date != 0 && t.Date != 0
 	switch timing := max(p.Timing, t.Timing); {

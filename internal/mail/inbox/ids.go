@@ -40,7 +40,7 @@ type gist struct {
 	refused    bool
 	own        bool                // the node is the sender
 	keys       identity.Generation // the sender's, if it has a likeness
-	comparable bool                // its likeness is of a fingerprint, unlike those of 0c78beb7
+	comparable bool                // its likeness is of a fingerprint, unlike those of v0.6
 	era        mark.Term
 	bars       mark.Mark // up to this number, if it is a bar
 }

@@ -58,7 +58,7 @@ func (in *Inbox) unlessRepeated(s *source, c record) *record {
 	body, trailer, keys := c.entry.body(), c.entry.tail(), c.number.Term.Generation()
 	c.likeness = in.ids.likenessOf(s.name, letter.FingerprintOf(body, trailer))
 	i := in.ids.fromOlderKeys(c.likeness, keys)
-	if i < 0 && keys > 0 && c.likeness.some() { // 0c78beb7 hashed the content itself
+	if i < 0 && keys > 0 && c.likeness.some() { // v0.6 hashed the content itself
 		i = in.ids.fromOlderKeys(in.ids.hashFrom(s.name, body, []byte(trailer.Unmarked())), keys)
 	}
 	if i >= 0 {
@@ -95,7 +95,7 @@ func (s *source) keepFingerprint(q question) {
 }
 
 // weighFirstTries takes the refusal of a letter for which firstTry has found nothing. That proves nothing if the sender or this
-// node ran 0c78beb7 at the time of either try, and a letter that may have been read must not be called expired.
+// node ran v0.6 at the time of either try, and a letter that may have been read must not be called expired.
 func (in *Inbox) weighFirstTries(s *source, q question, refusal letter.Report) letter.Report {
 	keys := q.number.Term.Generation()
 	if !q.mayRepeat() || !q.cancel && !q.bar || refusal.Nobody || q.fingerprint == letter.NoRepeat {

@@ -56,7 +56,7 @@ type Gate struct {
 	After uint64
 }
 
-// gateKind begins no other datagram of mail, so 0c78beb7 skips the request too.
+// gateKind begins no other datagram of mail, so v0.6 skips the request too.
 const gateKind = 0x2c
 
 // Before returns the datagram that has the request behind the gate.

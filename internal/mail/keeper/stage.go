@@ -8,7 +8,7 @@ import "slices"
 // stagedBytes is the room for one session's pieces: three of the largest bodies.
 const stagedBytes = 256 << 10
 
-// stagesMark lies where 843aa44 has a boot, which is odd. Only an owner of this format or a later one is given it.
+// stagesMark lies where v0.3 has a boot, which is odd. Only an owner of this format or a later one is given it.
 const stagesMark, stagesFrom = 2, 5
 
 func (c *session) stage(piece []byte) {

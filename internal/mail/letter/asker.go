@@ -6,7 +6,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// An Asker stands for one boot of a sender, as two boots' serials can meet by chance. It is 0 in an answer of 891f273.
+// An Asker stands for one boot of a sender, as two boots' serials can meet by chance. It is 0 in an answer of v0.4.
 type Asker uint32
 
 const lastAsker = 1<<40/Serials - 1 // it shares five bytes with a serial

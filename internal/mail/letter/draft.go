@@ -18,7 +18,7 @@ type Draft struct {
 // DraftLife is how long a destination keeps one, if it has room.
 const DraftLife = 30 * time.Second
 
-// Append adds the draft to a request, in an item that 891f273 skips.
+// Append adds the draft to a request, in an item that v0.4 skips.
 func (d Draft) Append(b []byte) []byte {
 	value := append(append(d.Number.Append(nil, mark.Mark{}), byte(d.Index)), d.Piece...)
 	return appendFields(append(b, byte(asks)<<1), len(b), field{fieldDraft, value})

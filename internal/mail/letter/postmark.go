@@ -7,7 +7,7 @@ import (
 )
 
 // A Postmark ends the trailer of a letter for a person. It helps to tell who had her name when the letter was written.
-// It also says that the sender asks for [Room] before such letters leave. 9ca07a8 writes none, and skips it.
+// It also says that the sender asks for [Room] before such letters leave. v0.5 writes none, and skips it.
 type Postmark struct {
 	Date   time.Duration // the sender's time of day as it accepted the letter, or 0
 	Timing Timing        // of the letter's age

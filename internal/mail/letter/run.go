@@ -6,7 +6,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A Run is what a destination knows of its last start, which may have been on an image. It is zero from 9ca07a8.
+// A Run is what a destination knows of its last start, which may have been on an image. It is zero from v0.5.
 type Run struct {
 	Uptime    time.Duration
 	Unvouched bool // a friend has lost its copies, and none has stayed on through that start

@@ -82,7 +82,7 @@ func (t Trailer) withoutRole() Trailer {
 	return t
 }
 
-// HasKey reports whether it has such a hash. No letter of 9ca07a8 has.
+// HasKey reports whether it has such a hash. No letter of v0.5 has.
 func (t Trailer) HasKey() (has bool) {
 	for r := wire.NewReader([]byte(t)); r.Len() > 0; r.Bytes(r.Len()) {
 		has = r.Byte() == kindKeyHash

@@ -54,7 +54,7 @@ func TestEveryCutOfABodyAndItsFieldsFitsAndSurvives(t *testing.T) {
 	}
 }
 
-// The bytes are those of 891f273.
+// The bytes are those of v0.4.
 func TestAPlainBodyKeepsItsTagAndItsBytes(t *testing.T) {
 	offer := mail.Offer{To: "clinic", IdempotencyKey: "k", Body: []byte(TrailerOf(&mail.Fields{Person: "ana"}))}
 	item := Item{Number: mark.Ticket{Mark: mark.Mark{Place: 1, Boot: 1}}, Tag: new(Tagger).Tag(&offer)}

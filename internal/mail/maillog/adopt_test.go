@@ -7,7 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/disk"
 )
 
-// 9ca07a8 let a log have so many before a router of 30 MiB died of them.
+// v0.5 let a log have so many before a router of 30 MiB died of them.
 func TestAStartTakesLittleMemoryForEachBatch(t *testing.T) {
 	const batches = 50_000
 	memory := &disk.Memory{}

@@ -12,7 +12,7 @@ import (
 // is one that an earlier run of this node has met. Of outages before that it knows no more than this node.
 
 const (
-	// runID stands among the digests before the run of their sender. Release 9ca07a8 skips it.
+	// runID stands among the digests before the run of their sender. Release v0.5 skips it.
 	runID    wire.ID = 0
 	keptRuns int     = 256
 )

@@ -53,7 +53,7 @@ func (d *Directory) CheckReach(now time.Duration) {
 		c.note(now, int(estimateSize(d.landmarks)))
 	case len(near) == 0:
 	case now >= c.askedAt+d.airtime(near[0], censusBytes*censusShare) && (c.askedAt < c.changedAt+booksFollow || now >= c.askedAt+censusGap):
-		if c.asked == near[0] { // it may run 0c78beb7
+		if c.asked == near[0] { // it may run v0.6
 			near = near[min(1, len(near)-1):]
 		}
 		c.asked, c.askedAt = near[0], now

@@ -11,8 +11,8 @@ import (
 )
 
 // Two homes that hold one name both register it, so the books of its group get both records and find the conflict.
-// Gossip spreads it from there, but stops at a node of 0c78beb7. So an answer about such a name carries the conflict
-// in place of a record, and the nodes around each home tell it. An asker on 0c78beb7 skips that, and so learns neither key.
+// Gossip spreads it from there, but stops at a node of v0.6. So an answer about such a name carries the conflict
+// in place of a record, and the nodes around each home tell it. An asker on v0.6 skips that, and so learns neither key.
 
 // mostUnchecked bounds the names that wait for a cross-check.
 const mostUnchecked = 64

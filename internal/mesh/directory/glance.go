@@ -11,7 +11,7 @@ import (
 // A glance is a look-up for one who asks about every name of the network. It is asked once, behind mail, and leaves no trace
 // at either end: so it pushes no real asker out of a landmark's memory, and no correspondent out of the post's.
 const (
-	// glancing is a flag of a look-up. The answer has it too, unless that is from 0c78beb7.
+	// glancing is a flag of a look-up. The answer has it too, unless that is from v0.6.
 	glancing = 128
 
 	glancedAt   = 8   // landmarks of a group

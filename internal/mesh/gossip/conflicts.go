@@ -7,7 +7,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// Conflicts have a digest of their own, since a friend on 0c78beb7 skips them and would differ in every session.
+// Conflicts have a digest of their own, since a friend on v0.6 skips them and would differ in every session.
 // An end sends it once it knows of a conflict, and sends them all if its friend asks. After that it passes on what is news.
 
 // conflictPeer is a Peer's part in that.

@@ -5,7 +5,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// decreePeer compares decrees apart from notices, since a friend on 0c78beb7 skips them and would differ in every session.
+// decreePeer compares decrees apart from notices, since a friend on v0.6 skips them and would differ in every session.
 type decreePeer struct {
 	comparison
 	owed []identity.Decree // the last goes first
@@ -14,7 +14,7 @@ type decreePeer struct {
 // OfferDecree has a decree sent.
 func (p *Peer) OfferDecree(d identity.Decree) { p.decrees.owed = append(p.decrees.owed, d) }
 
-// ComparedDecrees reports whether this end has begun to compare them, and whether the friend has. One on 0c78beb7 never does.
+// ComparedDecrees reports whether this end has begun to compare them, and whether the friend has. One on v0.6 never does.
 func (p *Peer) ComparedDecrees() (here, there bool) {
 	return p.decrees.sentDigest, p.decrees.heardDigest || p.decrees.heardBuckets
 }

@@ -18,7 +18,7 @@ const (
 	kindBuckets        // the number and digest of each bucket that is not empty
 	kindNotices
 	_         // had dates of one length
-	kindDated // notices, each with its date. They are then sent again without, for 9ca07a8.
+	kindDated // notices, each with its date. They are then sent again without, for v0.5.
 	kindConflictDigest
 	kindAskConflicts
 	kindConflicts

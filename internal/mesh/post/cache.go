@@ -19,7 +19,7 @@ const (
 	peersChanges = 8
 	saveGap      = time.Minute
 
-	// withCertificates begins the file. That of 0c78beb7 begins with the length of a name, and has only the keys for sealing.
+	// withCertificates begins the file. That of v0.6 begins with the length of a name, and has only the keys for sealing.
 	withCertificates = 0
 )
 

@@ -12,7 +12,7 @@ import (
 const MaxRider = directory.MaxRider
 
 // A RiderUser is a User that sends a few bytes along with the first look-up of a stranger. They travel in the clear,
-// and may be forged, repeated or dropped. Nodes of 891f273 drop them, and so does a landmark whose way is thin or loaded.
+// and may be forged, repeated or dropped. Nodes of v0.4 drop them, and so does a landmark whose way is thin or loaded.
 type RiderUser interface {
 	// Rider returns those bytes, or nil. It is called as the look-up leaves, which may be within Locate, and must not call the Office.
 	Rider(now time.Duration, to identity.Name) []byte

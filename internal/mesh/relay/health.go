@@ -6,7 +6,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// The packets of package health are Bulk, so they give way to mail also at relays of 0c78beb7. Their first bytes are no verbs
+// The packets of package health are Bulk, so they give way to mail also at relays of v0.6. Their first bytes are no verbs
 // of the directory, so such a destination ignores them.
 const (
 	HealthQuestion = 0x70 + iota

@@ -52,7 +52,7 @@ type shore struct {
 	letters int
 }
 
-// newShore has the nodes that old picks speak on their links as 0c78beb7 does.
+// newShore has the nodes that old picks speak on their links as v0.6 does.
 func newShore(t *testing.T, options sim.Options, old func(identity.Name) bool, more ...sim.Link) *shore {
 	t.Parallel()
 	links := append([]sim.Link{slowRadio("h0", "m20"), wired("h15", "m200")}, square("m", mainlandSide)...)

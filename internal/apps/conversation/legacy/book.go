@@ -79,7 +79,7 @@ func (b *book) readFiles(dirs [2]string, termOf func(run uint64) (mark.Term, boo
 	}
 	err = errors.Join(b.files[0].survey(b.erasures, b.see), b.files[1].survey(b.erasures, b.see))
 	for i, f := range b.files {
-		if b.missed[i] = func(int, *line) bool { return false }; b.files[1].size > 0 && !b.files[1].by0c78beb7 {
+		if b.missed[i] = func(int, *line) bool { return false }; b.files[1].size > 0 && !b.files[1].byV06 {
 			b.missed[i] = b.erasures.missed(f, b.files[1-i], termOf)
 		}
 	}

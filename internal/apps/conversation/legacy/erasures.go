@@ -12,7 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// From 891f273 on, each erasure left a lasting note of what it took: extents, or the hashes of single messages.
+// From v0.4 on, each erasure left a lasting note of what it took: extents, or the hashes of single messages.
 
 // ofExtents is set in the key of a note that has extents.
 const ofExtents = 1 << 31
@@ -33,7 +33,7 @@ type strand struct {
 
 const everyone = hash(0)
 
-// ofTerms stands for the run in an extent whose numbers are terms. With that, an erasure of 0c78beb7 took the notes of earlier
+// ofTerms stands for the run in an extent whose numbers are terms. With that, an erasure of v0.6 took the notes of earlier
 // terms that a friend had yet to bring.
 const ofTerms = 0
 
@@ -92,7 +92,7 @@ func (e *erasures) has(l *line) bool {
 	return e.anySpan(l, func(s span) bool { return s.includes(span{l.Number, l.Number}) }) || len(e.messages) > 0 && e.messages[l.erasedAs()]
 }
 
-// 9ca07a8 could go on with another file after a restart, and so hide the first. An erasure then named only the lines of the one in use.
+// v0.5 could go on with another file after a restart, and so hide the first. An erasure then named only the lines of the one in use.
 
 // missed returns a test of whether such an erasure would have taken a line of f that has been read, if the file in use had had it.
 // That is so if the message came before the erasure. Had it still been unread then, the inbox would have given it to the other file.
@@ -139,7 +139,7 @@ func (f *file) copiedBefore(index int, at mark.Mark) bool {
 	return i < len(f.copies) && f.copies[i].to.Less(at)
 }
 
-// placeOf returns the furthest place that an inbox's cursor of 9ca07a8 has reached. It begins with two marks for each of two series.
+// placeOf returns the furthest place that an inbox's cursor of v0.5 has reached. It begins with two marks for each of two series.
 func placeOf(cursor string) (furthest mark.Mark, known bool) {
 	cursor, _, _ = strings.Cut(cursor, "~")
 	data, err := base64.RawURLEncoding.DecodeString(cursor)

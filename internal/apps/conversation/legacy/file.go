@@ -89,12 +89,12 @@ func removeFiles(dir string, tray mail.Tray) (failure error) {
 
 // A file is what a first pass has learned of one folder of a book.
 type file struct {
-	dir        string
-	exists     bool
-	size       int64
-	by0c78beb7 bool // that release has written to it
-	gap        bool
-	rewritten  bool
+	dir       string
+	exists    bool
+	size      int64
+	byV06     bool // that release has written to it
+	gap       bool
+	rewritten bool
 
 	cursor         string // all before it is in the file, is lost, or was let go on purpose
 	received, lost map[hash]bool
@@ -176,7 +176,7 @@ func (f *file) survey(e *erasures, see func(*line)) error {
 		if to, known := placeOf(l.Copied); known && index > 0 { // a list at the top is not behind its lines
 			f.copies = append(f.copies, copying{index, to})
 		}
-		f.by0c78beb7 = f.by0c78beb7 || l.Inherited != nil
+		f.byV06 = f.byV06 || l.Inherited != nil
 		for _, key := range l.Removed {
 			f.removed[key] = true
 		}

@@ -331,7 +331,7 @@ func TestAnErasureInTheStandInTakesWhatOnlyTheDiskHad(t *testing.T) {
 	w.shows("unread* since")
 }
 
-// 9ca07a8 hid one file, and its erasure named only what the other had.
+// v0.5 hid one file, and its erasure named only what the other had.
 func TestAnErasureReachesTheFileThatAnEarlierReleaseHadHidden(t *testing.T) {
 	for name, c := range map[string]struct{ unplaced, onlySent, hiddenIsUsedAgain bool }{
 		"in one run":                       {},

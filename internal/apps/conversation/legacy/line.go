@@ -18,12 +18,12 @@ import (
 type line struct {
 	client.Entry
 	// A message's number in its run. A received one has both from the inbox, and what one boot sent from the page is a run too.
-	// Releases up to 891f273 wrote none.
+	// Releases up to v0.4 wrote none.
 	Run    uint64 `json:"run"`
 	Number uint64 `json:"n"`
 	Apart  bool   `json:"apart"` // from its run's span
 	// Turn has the term in which the inbox took a message, plus 1, and its place there. A sent one has that of the last
-	// received before it. Releases up to 9ca07a8 wrote none, and 0c78beb7 gave their lines 0 and an offset.
+	// received before it. Releases up to v0.5 wrote none, and v0.6 gave their lines 0 and an offset.
 	Turn [2]uint64 `json:"turn"`
 	Tick int64     `json:"tick"` // stands for the time of a sent message, if that is not past the last one's
 
@@ -33,7 +33,7 @@ type line struct {
 	Holds     []hash          `json:"holds"`     // the received messages of a file that was written afresh
 	Removed   []hash          `json:"removed"`   // those that went while the inbox may have had them past the cursor
 	Spans     map[uint64]span `json:"spans"`     // how far each run's messages have been in the file
-	Inherited *struct{}       `json:"inherited"` // only 0c78beb7 wrote it
+	Inherited *struct{}       `json:"inherited"` // only v0.6 wrote it
 	NotedIn   uint64          `json:"noted_in"`  // the term in which a note was made; likewise
 
 	fromNote, damaged bool

@@ -1,4 +1,4 @@
-// People take turns at one phone. Their links hold their tokens, as those that 0c78beb7 has printed do.
+// People take turns at one phone. Their links hold their tokens, as those that v0.6 has printed do.
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";

@@ -21,7 +21,7 @@ export function claimAddress() {
 const recordOf = (link) => `link ${[...tokenIn(link)].reduce((sum, letter) => (31 * sum + letter.charCodeAt(0)) | 0, 0)}`;
 
 /**
- * The node itself refuses a ticket that comes again. A link that holds a token, as 0c78beb7 printed them, only this browser can.
+ * The node itself refuses a ticket that comes again. A link that holds a token, as v0.6 printed them, only this browser can.
  * @param {string} link that has come by the address bar, and was good
  */
 export function noteLink(link) {

@@ -22,7 +22,7 @@ func (r *roster) wouldBeBlind() bool {
 	return slices.ContainsFunc(r.friends, func(f *friend) bool { return f.unsteady && !f.dropped })
 }
 
-// Linked says whether the program to which a link has come up can be steady. One without its store cannot, nor can 891f273.
+// Linked says whether the program to which a link has come up can be steady. One without its store cannot, nor can v0.4.
 func (fs *Friends) Linked(name identity.Name, canBeSteady bool) {
 	if f := fs.roster.friend(name); f != nil {
 		f.neverSteady, f.unsteady = !canBeSteady, f.unsteady || !canBeSteady

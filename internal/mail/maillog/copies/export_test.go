@@ -5,7 +5,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// ListADeparture has the friends store a list as 891f273 made it while its disk took no writes.
+// ListADeparture has the friends store a list as v0.4 made it while its disk took no writes.
 func (c *Copier) ListADeparture() {
 	var plain []byte
 	for _, name := range c.friends.names {

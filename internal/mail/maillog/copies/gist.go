@@ -17,7 +17,7 @@ type gist struct {
 	settled map[byte]mark.Set // by verdict: letters that have a copy, while their outcomes have none
 }
 
-// delivered is the verdict of the first set, which is all that 0c78beb7 has.
+// delivered is the verdict of the first set, which is all that v0.6 has.
 const delivered = 1
 
 // These keep a list within what a keeper stores, and a usual one within a datagram.
