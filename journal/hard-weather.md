@@ -96,7 +96,7 @@ Along the commits it had 2, then 5 with the shorter wait at a dead link, and 25 
 Drafts made the refusals. Some dozens of them cross a thin way in the crowd's first second, before any queue shows. Some 20 s later, senders with about ten letters waiting and a small share were still refused. The steps between those two were not traced.
 Without long drafts, two of three dice still had 14 or more late letters, mostly light mail between towns. Either of the last two rows ended that, though three dice are thin evidence. The last row came first, in ee1cb28c, and was taken back because it turned two pinned seeds of the search.
 Both fail with other dice anyway. Before any of this, 221555 was late with 5 of 32. Seed 1280200394 gave a false `unknown` with 4 of 40, which is a bug that is still open.
-**The price** is 5% to 14% of squall's p99, where having no overlap costs 28% to 34%. A crowd of shorter letters still sends its drafts, and was not measured.
+**The price** is 5% to 14% of squall's p99, where having no overlap costs 28% to 34%. A crowd of shorter letters still sends its drafts, and was not measured. Long drafts [came back later](near-the-floor.md#long-drafts-on-thin-ways).
 
 ## What is left
 
