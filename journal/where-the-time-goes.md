@@ -7,3 +7,46 @@ In a hurricane of 40,000 real processes, with hamlets on slow radios and drowned
 One machine cannot answer it. It holds 1,280 processes, which have 54 landmarks and not 300 or more, an undivided directory, and three or four hamlets and not 257. The simulator charges nothing for a start, a wake-up or a shared core.
 Nor can a smaller fleet: 8,000 real processes once passed just before 40,000 failed ([real-hurricanes.md](real-hurricanes.md)). So it takes 1,000 cores, as 125 machines of eight, for one run of 200 s.
 The scenario was first played at 6,000 nodes in the simulator, and at 600 as two shares on one machine.
+
+## The first run
+
+1eb83c6d, seed 730003, 143 core-hours. The scenario is the reference hurricane on the `radio` coast, with the shore of every fourth town drowned: 257 hamlets lose their fibres from 20 to 50 s, and half get them back at 160 s.
+A fifth of the coast is dark from 40 to 100 s, the coast is split from 70 to 140 s, and 1,305 nodes drown at 50 s. `voltmesh-lab check --times` gives the measured columns.
+
+**It fails.** Of 560,160 offers, 10,269 were refused, and 7,680 letters or refusals were late. 44 outcomes were late. None was doubled, reordered or misdelivered.
+The judge calls one letter lost. Its sender had lost its disk, and still waited for a friend behind a jammed radio when the run ended.
+
+| | Limit | Half | 90% | p99, or the last machine | Cores until the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| A letter with no radio, both ends on sound machines | 123 ms; p99 489 | 211 ms | 767 ms | 2,600 ms | Whole run: nodes 34%, links 13%, stolen 14%, disk 2%, idle 38% | Waiting for relays. p99 was 1.0 s before any fault, and 3 to 5 s once the hamlets' adverts had doubled the nodes' processor time. |
+| The same with an end on one of the other 31 machines | The same | 479 ms | 4.9 s | 59 s | The same | Slower machines. Hosts took up to 61% of their cores, and seven had commits of 0.4 to 6 s. Their slowest 1% waited 34 s for the 202. |
+| A letter across a radio, of those that arrived | About 1 s | 9.6 s | 64 s | 135 s | Radios were 53 to 64% busy on average, 24 points of it with control | More work: control traffic that grows with the coast. |
+| Cold start, by machine | About 1 s | Never | Never | Never | Not recorded | Waiting for others. 16,218 nodes were unsettled, or knew other landmarks, after 108 s. |
+| Power returns at 100 s, by machine | About 2.5 s | 27 s | 73 s | 118 s | Nodes 43%, links 15%, stolen 14%, disk 2%, idle 25% | Waiting for others: the last machine was 37% busy. Its 4,005 pairs took 6.8 s at the median, and 56 s at p99. |
+| The split heals at 140 s, by machine | About 0.6 s | 27 s | 36 s | 94 s | Nodes 39%, links 15%, stolen 15%, disk 3%, idle 29% | Not traced. The last machine was 71% busy, with 36 ms a commit. Its 19,401 pairs took 4.7 s at the median, and 25 s at p99. |
+
+**The limits.** A letter's is three crossings of the best path with their syncs and losses, from the roofline program on the scenario's rows between mainland nodes. That across a radio is its p99 over all rows, of which one in forty needs a radio.
+The others are reasoned. A heal needs a handshake of two round trips on a bridge and then a letter's p99. A start adds the 2 s in which a core starts 40 processes. A cold start needs a few crossings of the coast.
+
+**The shares** are the kernel's counts. "Links" is sending: the lab's relay and clients, and the machines' network. 24% of all time was in the kernel. A node's threads queued for a core ten times as long as they ran, since the lab goes first.
+The median machine's commit took 5.8 ms, and a message took 16 of them.
+
+So the machines were not full, and the tail was mostly not theirs. Nodes waited for each other, and made each other work: they sent 3.6 billion adverts, six times the rate of [the last run with no hamlets](real-hurricanes.md), and took 9.1 ms a second against 3.6.
+
+## What a hamlet costs the coast
+
+Each cut-off hamlet has a landmark that everyone hears, so whatever it costs is paid 257 times at each of 40,000 nodes. In 2,000 simulated nodes, 14 cut fibres took every node from 9 packets a second to 30 or 47, for 40 s. The adverts were counted by field and by what had changed, and single nodes' levels were traced.
+
+| Cause | Change | Its own gain, simulated |
+|---|---|---|
+| Links of 10 kbit/s were no gates, a heal opened every gate, and a stale tie opened one for half an hour | [stubs.md](stubs.md) | Those 2,000 nodes are back at 9 to 14 packets after 20 s, and their 978,000 adverts of sags are gone. |
+| A dead landmark's echoes with and without a label renewed each other's allowance. One counted down from 28 nepers to 526 in 30 s, at every node. | A crossing renews it once in an epoch | 10 packets a second for 23, in the 10 s after the hurricane's cuts (2,000 nodes, one seed). With no deaths, 3% fewer packets (1,200 nodes, four seeds). |
+| A node took a new epoch from a friend below it, and so passed its stale way off as fresh | Only a way up brings an epoch | 5% fewer packets with both changes (three seeds). Alone it gave 7% on four, in a first form that missed the epoch of a way up that had fallen far. A hurricane of 1,000 with no hamlets has the same p99. |
+| Stubs' landmarks counted toward a glut, and ten on the mainland retired at once | They no longer count | Not measured apart. At 40,000 there were 584, where a glut begins at 600. |
+| One stub anywhere turned riders off for every sender | Ways into stubs do not count for that | The median with no radio falls from 148 to 136 ms (three seeds). p99 across radios was 7 to 13 s before and 10 to 12 after. |
+| A name that was slow to be found was taken to lie beyond the coast's fullest radio | Such an offer waits for its look-up, and is then accepted | By reading, the cause of most of the 7,226 refusals on the mainland. No simulation was large enough to show them. |
+
+**Wrong guesses.** That prices and loads of the radios were the adverts: leaving out prices at a gate, and telling only three loads, saved 1% of the packets once the gates were mended. Both were dropped.
+That labels were being lost on the way: they were not, and the unlabelled offers were the old way's echoes.
+
+**Not built: keeping a stub's field regional.** It would end the whole class. But an exit would have to list the hamlet's names and forward their mail, and far senders would no longer hear that the radio is full.
