@@ -13,4 +13,6 @@ The gist is sealed at the end of the list of friends. So it is stored with the m
 
 **Cost.** About 30 bytes on each mark while it stands in for something.
 
+**A second cause.** The seed still failed with 3 of 40 dice. The note of an era had been copied ahead of a batch that was never Safe. The gist says nothing of such a batch, and the catch-up wanted every hole in it. A hole above all that was Safe is now a lost tail like any other, unless a verdict or a trim lies past it. The model has the same rule.
+
 **Left.** The era still ends if an uncopied batch has a verdict, a letter to the node itself or a trim.

@@ -82,15 +82,15 @@ func (m *model) missesNoVerdict(e *end, c choice) bool {
 	if !m.gists || e.doubt || !c.kept.covers(e.terms[c.newest].kept) || e.forked(c.kept, c.newest) != 0 {
 		return false
 	}
+	judges := func(b uint8) bool { op := e.batches[b].op; return op == opTake || op == opRefuse || op == opTrim }
 	missing := e.claimed
 	for b := range e.nBatches {
-		if c.kept.has(b) && e.batches[b].term == c.newest {
+		if c.kept.has(b) && e.batches[b].term == c.newest && judges(b) { // any other hole was never safe, unless that is claimed
 			missing |= e.batches[b].before
 		}
 	}
 	for b := range e.nBatches {
-		x := &e.batches[b]
-		if (missing &^ c.kept).has(b) && x.term == c.newest && (x.op == opTake || x.op == opRefuse || x.op == opTrim) && !m.without(quietHasNoVerdict) {
+		if (missing &^ c.kept).has(b) && e.batches[b].term == c.newest && judges(b) && !m.without(quietHasNoVerdict) {
 			return false
 		}
 	}

@@ -34,6 +34,9 @@ func (e *Evidence) chooseEra(c *Choice, quiet bool) {
 // missesOnly reports whether those runs fill every hole, and lead to each Safe mark.
 func (h *history) missesOnly(runs mark.Set, s floors, safe []mark.Mark) bool {
 	holes := slices.Compact(sorts.Sorted(maps.Values(h.hole), mark.Mark.Compare))
+	for i := range holes {
+		holes[i].Place = min(holes[i].Place, h.lastThatCounts(holes[i], safe))
+	}
 	for _, m := range append(holes, safe...) {
 		for m.Term == h.term.ID && m.Place > 0 && !h.marks.Has(m) && !h.replaced(s, m) {
 			i := slices.IndexFunc(runs, func(run mark.Run) bool { return run.Has(m) })
@@ -44,6 +47,22 @@ func (h *history) missesOnly(runs mark.Set, s floors, safe []mark.Mark) bool {
 		}
 	}
 	return !h.missesKept(s)
+}
+
+// lastThatCounts returns the place up to which a lost verdict in a hole would matter. One that was never Safe was told to nobody,
+// as in any lost tail. But a batch may be copied ahead of it, and a verdict there would count and may have passed it.
+func (h *history) lastThatCounts(hole mark.Mark, safe []mark.Mark) (place uint64) {
+	for _, m := range safe {
+		if m.Term == hole.Term {
+			place = max(place, m.Place)
+		}
+	}
+	for _, f := range h.list {
+		if place = max(place, f.Safe, f.witnessed); f.Place > hole.Place && (f.Judges || f.Trims) {
+			return hole.Place
+		}
+	}
+	return place
 }
 
 // precedes is like [Lineage.before], for a mark that may be the lost first of its boot.
