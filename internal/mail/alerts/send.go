@@ -202,8 +202,9 @@ func (s *Sender) writeLetter(now time.Duration, r recipient, unhurried bool) {
 	if m == nil {
 		offer.Deadline = max(a.due, s.wanted(r)) - a.accepted
 		terms := outbox.Terms{Body: a.body, Accepted: a.accepted, Unhurried: unhurried, Cancelled: cancelled, Overtaken: r.is(overtaken), OneOfMany: a.size > fewNames}
-		m = s.door.Write(now, *offer, terms)
-		s.lastLetter = m.Number()
+		if m = s.door.Write(now, *offer, terms); !own { // that one comes first, and the others would all wait for its copies
+			s.lastLetter = m.Number()
+		}
 	}
 	if !cancelled && a.short() {
 		s.door.Prompt(m)
