@@ -58,7 +58,7 @@ It needed no record kind (0x93). A half-open node keeps the reserved rows that i
 | **List them, and let the owner renew each** | A renewal is a new write, so it is the owner's word, and merges like any other. |
 
 The rule is in `internal/state`, by each row's birth. Absence proves nothing while half open, so a caller that would act on it asks `Whole` first.
-For the same reason no acknowledgement frees mail: a dark friend may know of another reader. So a node that stays half open can fill its inbox, until its owner gives the friend up.
+For the same reason no acknowledgement frees mail: a dark friend may know of another reader. That lasts [until room is short](half-open-answers.md#freeing-the-inbox).
 
 ### `partial` is in each result of a batch
 
@@ -68,7 +68,6 @@ The client of 0c78beb7 cannot take a new field at the top of that answer.
 
 The checker and the audit owe a half-open end the same 30 s as any other, on the conditions in [the checker's manual](../internal/lab/check/README.md). They take those from the scenario and from what clients saw, never from a node's word.
 They have one new allowance, `passed-while-half-open`, for what the design gives up. An abandoned letter is `unknown`, and may have reached only one of two readers. An outrun one may fail.
-And a half-open sender takes a repeated key for a new message, which is then `pending` again and has the place of the repeat.
 They demand nothing new where an end has been on an image, or of mail to oneself.
 
 `search --aim flood` draws friends that never return or return late, second losses, slow readers and second ones, images and couriers.

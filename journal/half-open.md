@@ -81,9 +81,9 @@ The judges had excused the second and the last as the price of working half open
 |---|---|
 | Refuse every key, and hold all new mail | Always right, but the node then sends nothing. |
 | Send the old letters that are in hand first | Their cancel may be dark. |
-| **Refuse a key whose end is in hand, and hold mail behind a pending letter that is** | Mail to that name waits until the node is whole or the old deadline passes. What is only at dark friends is still not seen. |
+| Refuse a key whose end is in hand, and hold mail behind a pending letter that is | Mail to that name waits until the node is whole or the old deadline passes. What is only at dark friends is still not seen. |
 
-That rest is in the known issues. Keys that name the node's term would show which offers are new. The model has none of this, as its half-open sender has no old letter in hand, and waiting longer is always allowed there.
+The last was built first. The hold stays, and [the next entry](half-open-answers.md) has what replaced the rule for keys.
 
 ### Slow readers
 
@@ -173,9 +173,8 @@ Opening half first began every session anew. On a link of 64 kbit/s, up to 128 K
 
 ### What is not built
 
-- **Trims while half open.** The keeper's part is small: a verb that drops one term's batches from its index, with no change to its label. The danger is in the users. A trim drops each record that only ends an earlier one, since that goes too. In a half-open log the earlier one may be hidden, and stay. Each user must first carry such records. The node's disk must also move the fetched batches out of the way.
 - **Deleting the reprieves.** The plan took them for needless, as a catch-up no longer stops new mail. But it still hides the past. Without the respite, giving up a slow friend would have no effect. Without `putsOff`, one given-up friend's return would hide the past until all others were back. `unparted` still spares a wait for a card that was removed during the catch-up.
-- **Read marks at every friend,** and a letter's key that names its term.
+- **Read marks at every friend.**
 - **Roles.** They need a notice with the members and former members, three kinds of record, and two flags on the wire. First the notice and the command, then binding and moving with a new number for each member, then rules 13 and 14.
 
 ## Results

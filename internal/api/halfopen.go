@@ -3,7 +3,9 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/mail"
@@ -35,6 +37,19 @@ func (s *server) withPartial(c call) call {
 func (s *server) keyStamp(*http.Request) (any, error) {
 	stamp, err := s.backend.KeyStamp()
 	return client.KeyStamp{Stamp: stamp}, err
+}
+
+// outlastPause holds a call back while a half-open node changes its term. It comes before the check of the token, as the
+// node may then learn that it was revoked.
+func (s *server) outlastPause(next http.Handler) http.Handler {
+	const poll = 5 * time.Millisecond
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		waits := !slices.Contains([]string{"/healthz", "/metrics", "/v1/status"}, r.URL.Path)
+		for began := time.Now(); waits && s.backend.Pausing() && time.Since(began) < mail.PausePatience && r.Context().Err() == nil; {
+			time.Sleep(poll)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // giveUpAdvice ends what is said of friends that a node waits for.

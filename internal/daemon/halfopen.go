@@ -11,7 +11,10 @@ func (d *daemon) noteHalfOpen() {
 	if d.node != nil && d.node.HalfOpen() {
 		d.halfOpenEvents.Add(1)
 	}
+	d.pausing.Store(d.node != nil && d.node.Pausing())
 }
+
+func (d *daemon) Pausing() bool { return d.pausing.Load() }
 
 func (d *daemon) HalfOpenEvents() uint64 { return d.halfOpenEvents.Load() }
 

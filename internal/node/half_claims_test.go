@@ -1,11 +1,11 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -119,15 +119,16 @@ func TestALetterThatLostMailHasPassedWaitsForItsDeadline(t *testing.T) {
 }
 
 func TestAPassedLetterIsNotUnknownThoughItsDestinationWasFull(t *testing.T) {
-	knownissue.Expect(t, "Mail from before a loss can be unknown though nothing was lost")
 	w := halfOpenTowns(t, 1)
 	w.IgnoreInbox("clinic", true)
 	w.become(resumption, "delivered", w.write(0, "m1")...)
 	w.SetDiskFull("clinic", true)
+	w.each(w.Kill, "h1", "h2")
 	passed := w.write(0, "m2")
 	w.Run(resumption)
 	w.Kill("h3")
 	w.restart("home", w.Wipe)
+	w.each(w.Start, "h1", "h2")
 	w.opensHalf("home")
 	for _, label := range labels("m", 3, 9) {
 		offer := labelled("clinic", label, 0)
@@ -142,5 +143,60 @@ func TestAPassedLetterIsNotUnknownThoughItsDestinationWasFull(t *testing.T) {
 	w.Run(resumption)
 	if w.state(passed[0]) == "unknown" {
 		t.Error("it is unknown")
+	}
+}
+
+// The list is so long that the alert writes no letter to a name that is off.
+func TestNewMailOfAHalfOpenNodeDoesNotPassWhatAnAlertInHandOwes(t *testing.T) {
+	w := halfOpenTowns(t, 1)
+	w.Run(5 * time.Second)
+	w.Kill("clinic")
+	names := []identity.Name{"c1"}
+	for _, label := range labels("off-", 1, 1100) {
+		names = append(names, identity.Name(label))
+	}
+	w.startAlert(mail.Alert{ID: "a", Key: "a", Body: []byte("alert"), Deadline: time.Hour, Names: append(names, "clinic")})
+	w.Run(resumption)
+	w.Kill("h3")
+	w.restart("home", w.Wipe)
+	w.opensHalf("home")
+	w.Start("clinic")
+	w.become(resumption, "delivered", w.accept(labelled("c1", "after the alert", 0)).ID)
+	if answer := w.try("home", labelled("clinic", "m1", 0)); !errors.Is(answer.Err, mail.ErrCatchingUp) {
+		t.Fatal(answer.Err)
+	}
+	w.Start("h3")
+	w.opens("home")
+	w.become(2*resumption, "delivered", w.write(0, "m1")...)
+	w.reads(resumption, "alert", "m1")
+}
+
+// With no old letter, the new one must flow, as its friends may never return. Nothing in reach tells the two histories apart.
+func TestLimitNewMailOfAHalfOpenNodePassesALetterThatOnlyAbsentFriendsHave(t *testing.T) {
+	var inReach [2]int
+	for old := range inReach {
+		w := halfOpenTowns(t, 1)
+		w.Run(5 * time.Second)
+		w.each(w.Kill, "clinic", "h3")
+		offer := labelled("clinic", "m1", 0)
+		offer.IdempotencyKey = "m1"
+		if old == 1 {
+			w.accept(offer)
+		}
+		w.Run(5 * time.Second)
+		w.each(w.Kill, "h1", "h2")
+		w.restart("home", w.Wipe)
+		inReach[old], _ = w.held("h3", "home", "")
+		w.each(w.Start, "clinic", "h3")
+		w.opensHalf("home")
+		w.become(resumption, "delivered", w.write(0, "m2")...)
+		w.each(w.Start, "h1", "h2")
+		w.opens("home")
+		w.reads(resumption, "m2")
+		w.become(resumption, "delivered", w.accept(offer).ID)
+		w.reads(resumption, "m2", "m1")
+	}
+	if inReach[0] != inReach[1] {
+		t.Errorf("the friend in reach holds %d bytes in one history, and %d in the other", inReach[0], inReach[1])
 	}
 }

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -158,15 +156,6 @@ func TestNewMailPassesAWaitForFormerFriends(t *testing.T) {
 	})
 }
 
-func TestAHalfOpenNodeFreesTheSpaceOfReadMail(t *testing.T) {
-	knownissue.Expect(t, "A half-open node frees no space")
-	w := floodedClinic(t, 1)
-	w.churn(20)
-	if size, _ := w.held("clinic", disk.Own, ""); size > 10*mail.MaxBody {
-		t.Errorf("its log has %d bytes", size)
-	}
-}
-
 func TestANodeWhoseDiskFailsTellsNoSenderOfAHalfOpenEra(t *testing.T) {
 	w := twoTowns(t, 1, 3, 10_000)
 	w.Kill("c3")
@@ -308,7 +297,6 @@ func TestALetterFromItsSendersHalfOpenSpellGivesWayOnceItIsCancelled(t *testing.
 }
 
 func TestAPassedLetterWaitsForItsDeadlineThoughItsDestinationIsFull(t *testing.T) {
-	knownissue.Expect(t, "A message that later mail has passed fails early if its destination is short of room")
 	w := halfOpenTowns(t, 1)
 	w.each(w.Kill, "clinic", "h1")
 	passed := w.write(0, "m1")

@@ -68,14 +68,18 @@ func (w *towns) dropsNotesFrom(first int) {
 // withNotes gives home more of them than its links carry in a minute.
 func withNotes(t *testing.T, friends int) *towns {
 	w := twoTowns(t, 1, friends, 64)
-	for key := range manyNotes {
+	w.addNotes(0, manyNotes)
+	return w
+}
+
+func (w *towns) addNotes(from, to int) {
+	for key := from; key < to; key++ {
 		w.Do("home", func(n *node.Node, now time.Duration) {
 			n.Commit(now, putNote(key, nthNote(key)), func(error) {})
 		})
 		w.Run(2 * time.Second)
 	}
 	w.covered("home")
-	return w
 }
 
 func fetchesItsNotes(t *testing.T, friends int) *towns {
@@ -91,6 +95,19 @@ func TestNotesHoldUpNoCatchUp(t *testing.T) {
 	w.within(resumption/2, "home to open", w.Node("home").HalfOpen)
 	w.Run(10 * time.Second)
 	w.become(resumption/3, "delivered", w.write(0, "m1")...)
+}
+
+func TestNewMailWaitsForALetterThatIsStillBeingFetched(t *testing.T) {
+	w := twoTowns(t, 1, 2, 64)
+	w.Kill("clinic")
+	w.addNotes(0, manyNotes*2/3)
+	older := w.write(0, "m1")
+	w.addNotes(manyNotes*2/3, manyNotes)
+	w.restart("home", w.Wipe)
+	w.Start("clinic")
+	w.opensHalf("home")
+	w.become(5*time.Minute, "delivered", w.write(0, "m2")[0], older[0])
+	w.reads(resumption, "m1", "m2")
 }
 
 func TestAFaultInACatchUpTakesNoNotes(t *testing.T) {

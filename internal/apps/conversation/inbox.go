@@ -107,12 +107,16 @@ func (b *Book) scanStep(now time.Duration) error {
 	return ErrLoading
 }
 
+func (b *Book) lineOf(m *mail.Message) (*line, client.Entry) {
+	e := b.entryOf(m)
+	return newLine(turnAt(b.shelf.tables.Order(mark.OfEntry(m.Entry)), 0), &e, len(m.ID)+m.Fields.Size()+len(m.Body)), e
+}
+
 func (b *Book) index(m *mail.Message, in *batch, lists bool) {
 	if b.entries[m.Entry] != nil {
 		return
 	}
-	e := b.entryOf(m)
-	l := newLine(turnAt(b.shelf.tables.Order(mark.OfEntry(m.Entry)), 0), &e, len(m.ID)+m.Fields.Size()+len(m.Body))
+	l, e := b.lineOf(m)
 	if l.status = b.markedAs(l); b.lines[l.digest] != nil {
 		l = b.lines[l.digest]
 	} else if b.shelf.Earlier != nil && b.shelf.Earlier.Erased(b.tray, m) {

@@ -3,6 +3,7 @@ package conversation
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/state"
 )
 
@@ -48,5 +49,18 @@ func (b *Book) followLoss(now time.Duration) {
 	if latest, err := b.shelf.Book(now, b.tray); err == nil && latest == b {
 		b.scan(now) // the next one goes on
 		b.wakeAt(now + placePause)
+	}
+}
+
+// keepShown takes messages that the inbox has dropped since later mail has passed them. Those that a page has shown get rows.
+func (b *Book) keepShown(now time.Duration, dropped []mail.Message) {
+	for i := range dropped {
+		if l, e := b.lineOf(&dropped[i]); b.kept && b.markedAs(l) == shown && b.lines[l.digest] == nil {
+			l.status, b.sorted = shown, false
+			if b.add(l); b.store(now, l, asLocal, encodeText(&e), nil) != nil {
+				b.remove(l)
+				b.noteGap(now)
+			}
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -31,7 +30,6 @@ func TestThePageAloneLetsAHalfOpenNodeTakeMail(t *testing.T) {
 }
 
 func TestAMessageThatWasReadStaysThoughItsSenderAbandonsIt(t *testing.T) {
-	knownissue.Expect(t, "A message that was under way at a loss can leave the page")
 	w := newTown(t, sim.Options{Check: true}, clinic, "shop")
 	w.markRead(farm, w.arrive(farm, mail.Offer{}, "opened")...)
 	old := w.Send(farm, mail.Offer{To: home, Body: []byte("old"), Deadline: 5 * time.Second})
@@ -49,6 +47,9 @@ func TestAMessageThatWasReadStaysThoughItsSenderAbandonsIt(t *testing.T) {
 	w.arrive(farm, mail.Offer{}, "new")
 	w.Start("shop")
 	w.until("the node to be whole", func() bool { return w.boot.Status().Mail.CaughtUp })
+	w.shows("opened old new*")
+	w.until("the copies", w.covered)
+	w.restart()
 	w.shows("opened old new*")
 }
 

@@ -10,7 +10,10 @@ import (
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
-func (s *script) HearOld(record maillog.Record) { s.outbox.HearOld(record) }
+func (s *script) HearOld(record maillog.Record) {
+	s.outbox.HearOld(record)
+	s.alerts.HearOld(record)
+}
 
 func TestAHalfOpenNodeStartsOnlyAnAlertWhoseKeyIsProvablyNew(t *testing.T) {
 	s := newScript(t)

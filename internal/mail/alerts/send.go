@@ -161,6 +161,9 @@ func (s *Sender) wanted(r recipient) (due time.Duration) {
 // the pace, since the letter that is to follow them is held to that. If that is not held to the allowance of urgent mail,
 // they are unhurried.
 func (s *Sender) writeTo(now time.Duration, name identity.Name, urgent, unhurried bool, last *alert) error {
+	if s.owedBeforeLoss(now, name) {
+		return errOldAlert
+	}
 	for _, r := range s.owed(name) {
 		if r.unsent() && (r.of.ended.None() || r.of == last || s.passedOn(r)) {
 			offer := r.of.offer(name)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -20,6 +21,7 @@ type abandoned struct {
 	log      *maillog.Log
 	bySender map[identity.Name]mark.Set
 	live     int
+	dropped  map[mail.Tray][]mail.Message // by Open, until a client takes them
 }
 
 // pass comes just before a letter is taken, and joins its batch. It notes those that are claimed, and lie between the sender's
@@ -68,10 +70,29 @@ func (a *abandoned) Carry(record maillog.Record) []byte {
 
 // dropAbandoned is part of Open. A refusal of no era has the letter, and any repeat of its key, called unknown.
 func (in *Inbox) dropAbandoned(now time.Duration, all []*verdict, dropped map[*verdict]bool) {
+	room := mail.PageBytes
+	in.abandoned.dropped = map[mail.Tray][]mail.Message{}
 	for _, v := range all {
 		if v.unread && in.abandoned.has(v) && !in.gone[v.Key] && !in.acked[others].Passed(in.log, &v.Item) {
 			dropped[v] = true
+			if r, err := parseRecord(in.log.Read(v.home, maillog.MarkOf(v.Key))); err == nil && r.entry != nil && int(v.size) <= room {
+				m := in.messageOf(others, v.Key, &r)
+				m.Age = r.entry.age + in.since(now, v, r.entry.takenAt)
+				m.AgeIs = max(r.entry.ageIs, in.accuracyOfStay(now, v, m.Age))
+				tray := v.tray
+				if mail.OwnTray.Has(tray) {
+					tray = mail.OwnTray
+				}
+				in.abandoned.dropped[tray], room = append(in.abandoned.dropped[tray], m), room-int(v.size)
+			}
 			in.write(now, v.from, &record{number: v.number, tag: v.tag, oldest: v.from.oldest, refused: true, era: noEra})
 		}
 	}
+}
+
+// TakeAbandoned returns, once, the messages that Open has dropped as their senders gave them up. No reader may get one now.
+// But the page has no other copy of one that it has shown already.
+func (in *Inbox) TakeAbandoned() (messages map[mail.Tray][]mail.Message) {
+	messages, in.abandoned.dropped = in.abandoned.dropped, nil
+	return messages
 }

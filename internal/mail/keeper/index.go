@@ -54,7 +54,9 @@ func (p *page) all(yield func(held) bool) {
 }
 
 // keptWhole is true only if the label drops none of the page.
-func (p *page) keptWhole(l *label) bool { return !p.first.Less(l.floor) && !(p.parcels && l.refilled) }
+func (p *page) keptWhole(l *label) bool {
+	return !p.first.Less(l.floor) && !(p.parcels && l.refilled) && (!p.first.Less(l.termFloor) || p.last.Term < l.termFloor.Term)
+}
 
 func (x *index) all(yield func(held) bool) {
 	for _, p := range x.pages {

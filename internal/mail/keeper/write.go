@@ -49,7 +49,7 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 			}
 			w.added, l.Highest = append(w.added, h), mark.Max(l.Highest, m.Run.End())
 			if l.dropped(h) { // an owner that has caught up may want it kept again
-				l.floor, relabel = m.Run.Mark, true
+				l.floor, l.termFloor, relabel = mark.Min(l.floor, m.Run.Mark), mark.Mark{}, true
 			}
 		case Term:
 			if m.Term > l.Term {
@@ -62,6 +62,8 @@ func (s *shelf) plan(w *write, messages []Message, epoch uint64, room int64) (ok
 			return true
 		case Drop:
 			l.floor = m.Floor
+		case DropIn:
+			l.termFloor = m.Floor
 		case Refill:
 			l.refilled, l.epoch = true, epoch
 		case Friends:

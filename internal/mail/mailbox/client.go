@@ -72,6 +72,8 @@ func (b *Box) sendEarlyOffers(now time.Duration) (next time.Duration) {
 			return wire.Never
 		case b.log.Guard.Starting() && now < b.log.Guard.StallsAt():
 			return b.log.Guard.StallsAt()
+		case b.log.Guard.Pausing() && now < o.at+mail.PausePatience:
+			return o.at + mail.PausePatience
 		case now < o.at+offerPatience:
 			return o.at + offerPatience
 		default:

@@ -31,6 +31,7 @@ func (c *Calls) Await(l *Log, m mark.Mark, done func(error)) {
 		call{m, done}.confirm(l)
 		return
 	}
+	l.row.Awaited = mark.Max(l.row.Awaited, m)
 	i := len(c.waiting)
 	for i > 0 && m.Less(c.waiting[i-1].mark) {
 		i--

@@ -19,12 +19,44 @@ func (t *trimmer) turn() bool {
 	if t.log.Room(Last, 0) {
 		return false
 	}
-	oldest := t.row.Batches[0]
-	ahead := slices.DeleteFunc(slices.Clone(t.row.Batches), func(b *batch.Batch) bool { return b.Index == 0 || b.Index >= oldest.Index })
-	sorts.By(ahead, func(a, b *batch.Batch) int { return cmp.Compare(a.Index, b.Index) })
-	if len(ahead) == 0 || oldest.Index-ahead[0].Index < uint64(len(ahead)+leastStranded) {
+	ahead := t.aheadOfOldest(t.row.Batches)
+	return len(ahead) > 0 && t.row.Batches[0].Index-ahead[0].Index >= uint64(len(ahead)+leastStranded) && t.move(ahead)
+}
+
+// moveOld is turn for the batches from before the loss of a half-open log, which no trim replaces. They move once the bytes
+// that trims have left behind them outweigh them, or a part of them if room is short.
+func (t *trimmer) moveOld() bool {
+	const partIfShort = 8
+	if !t.log.HalfOpen() || t.stranded < max(slack, t.moveOldAt) || t.disk.Failing() {
 		return false
 	}
+	ahead, size := t.aheadOfOldest(t.log.Guard.BeforeLoss()), 0
+	for _, b := range ahead {
+		size += b.Size
+	}
+	if t.log.Spare() < int64(2*size) {
+		size /= partIfShort
+	}
+	switch {
+	case len(ahead) == 0:
+		t.stranded, t.moveOldAt = 0, 0
+	case t.stranded < size:
+		t.moveOldAt = t.stranded + slack
+	default:
+		return t.move(ahead)
+	}
+	return false
+}
+
+// aheadOfOldest returns those of some batches that lie before the log's oldest on the disk, in that order.
+func (t *trimmer) aheadOfOldest(batches []*batch.Batch) []*batch.Batch {
+	ahead := slices.DeleteFunc(slices.Clone(batches), func(b *batch.Batch) bool { return b.Index == 0 || b.Index >= t.row.Batches[0].Index })
+	sorts.By(ahead, func(a, b *batch.Batch) int { return cmp.Compare(a.Index, b.Index) })
+	return ahead
+}
+
+// move begins to move the first of some batches, and reports whether there is room for that.
+func (t *trimmer) move(ahead []*batch.Batch) bool {
 	n, size := 1, ahead[0].Size
 	for ; n < len(ahead) && size+ahead[n].Size <= batch.FullSize; n++ {
 		size += ahead[n].Size

@@ -61,7 +61,12 @@ func TestAHalfOpenSenderLetsNoVerdictBeForgottenUnlessTheNameIsCrowded(t *testin
 	}
 	s.head.Crowded = true
 	s.say(letter.Taken, 2)
-	if s.offer(1, 1, time.Hour); s.requests[0].Oldest != s.numbers[3] {
+	if s.offer(1, 1, time.Hour); !s.requests[0].Oldest.None() {
+		t.Errorf("for one verdict: %+v", s.requests[0].Oldest)
+	}
+	s.say(letter.Taken, 3)
+	s.deliverMany()
+	if s.offer(1, 1, time.Hour); s.requests[0].Oldest != s.numbers[len(s.numbers)-1] {
 		t.Errorf("%+v", s.requests[0].Oldest)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
@@ -35,7 +36,22 @@ func TestAnOutrunLetterHoldsUpNeitherMailNorACrowdedDestination(t *testing.T) {
 	s.outcomes("")
 	s.head.Crowded = true
 	s.say(letter.Taken, 2)
+	s.sent("")
+	s.head.Crowded = false
+	s.deliverMany()
+	s.offer(1, 1, time.Hour)
+	s.head.Crowded = true
+	s.say(letter.Taken, len(s.numbers)-1)
 	s.sent("cancel 1")
+}
+
+// deliverMany leaves the name with verdicts that are worth forgetting.
+func (s *script) deliverMany() {
+	for range worthForgetting {
+		s.offer(1, 1, time.Hour)
+		s.say(letter.Taken, len(s.numbers)-1)
+	}
+	s.Wait(time.Second)
 }
 
 func TestATrimKeepsALetterOutrun(t *testing.T) {
@@ -87,5 +103,17 @@ func TestAnOutrunLetterGivesWayBeforeLaterVerdictsCanFillASmallDisk(t *testing.T
 		}
 		s.offer(1, 1, time.Hour)
 		s.say(letter.Taken, len(s.numbers)-1)
+	}
+}
+
+func TestAnOutrunLetterWaitsForItsDeadlineThoughManyHaveFollowedToACrowdedDestination(t *testing.T) {
+	knownissue.Expect(t, "Mail that a half-open node's later mail has passed can fail early, or be unknown")
+	s := newScript(t)
+	s.overtake()
+	s.say(letter.Missing, 1)
+	s.say(letter.Taken, 2)
+	s.head.Crowded = true
+	if s.deliverMany(); !s.o.byNumber[s.numbers[1]].pending() {
+		t.Error("it has failed")
 	}
 }

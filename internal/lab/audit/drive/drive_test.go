@@ -21,6 +21,10 @@ func scripted(t *testing.T, asked chan<- string, answers ...string) *driver {
 	}
 	close(left)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/key-stamp" {
+			fmt.Fprint(w, `{"stamp":"stamp-"}`)
+			return
+		}
 		asked <- r.Header.Get("Idempotency-Key") + r.URL.String()
 		text := <-left
 		if text == "" {
@@ -50,7 +54,7 @@ func TestOnlyADoubtfulOfferWithAKeyIsRepeated(t *testing.T) {
 		}
 	}
 	const send = "/v1/send/b?deadline=1s "
-	if want := []string{"letter-0" + send + "429", "/v1/send/b?deadline=1s&urgent=true -1", "letter-2" + send + "-1", "letter-2" + send + "202x"}; !reflect.DeepEqual(got, want) {
+	if want := []string{"stamp-letter-0" + send + "429", "/v1/send/b?deadline=1s&urgent=true -1", "stamp-letter-2" + send + "-1", "stamp-letter-2" + send + "202x"}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %q", got)
 	}
 }

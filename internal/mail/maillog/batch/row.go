@@ -32,6 +32,7 @@ type Row struct {
 
 	Floor     mark.Mark // a key: the batches up to it are trimmed
 	TrimmedAt mark.Mark // the end of the batch that named it
+	Awaited   mark.Mark // the latest record that a call has waited for
 	Needed    uint64    // a place: somebody waits for the records up to it to be Safe
 	Marked    mark.Mark // a key: batches up to it may be Safe and have no copy
 	Outdated  mark.Mark // a key: friends may hold records up to it whose ends fitted at none, so a trim must replace those

@@ -41,7 +41,7 @@ func (s *Secrets) signedMark(signed string) (list string, m mark.Mark) {
 // withSignature returns the messages for a request. They leave the friend able to prove its highest mark.
 func (fs *Friends) withSignature(r *request, m *keeper.Message) []*keeper.Message {
 	f := r.to
-	dropsProof := m.Verb == keeper.Drop && r.highest.Less(m.Floor)
+	dropsProof := (m.Verb == keeper.Drop || m.Verb == keeper.DropIn) && r.highest.Less(m.Floor)
 	unreadable := len(m.Patches) > 0 && !f.signed // to 891f273, which an image from before this boot may have
 	if !fs.stance.Working() && m.Verb == keeper.Friends {
 		listed := *m

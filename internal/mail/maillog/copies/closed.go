@@ -19,7 +19,7 @@ func (g *Guard) Closed(now time.Duration) *mail.Closed {
 }
 
 func (g *Guard) describe(now time.Duration) *mail.Closed {
-	closed := &mail.Closed{Cause: g.state.Cause, Behind: g.CatchingUp()}
+	closed := &mail.Closed{Cause: g.state.Cause, Behind: g.CatchingUp(), Pausing: g.Behind() && g.Pausing()}
 	switch {
 	case g.phase == open:
 		return &mail.Closed{Cause: g.holdCause}

@@ -121,6 +121,7 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 func (g *Guard) hearForCatchUp(f *friend, m *keeper.Message, held past.Term, genuine bool) bool {
 	c := g.catchUp
 	g.noteParting(f, m)
+	g.passTrimmed(m)
 	c.Blind = c.Blind || g.secrets.departed(m.Friends)
 	g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)
 	return c.hear(f, m, held, genuine)
@@ -137,7 +138,7 @@ func (g *Guard) hearBatch(now time.Duration, f *friend, m *keeper.Message) {
 		g.close(now, string(f.name)+" holds mail that this node's disk lacks")
 		return
 	}
-	body = b.WithLocal(body, func(m mark.Mark) []byte { return g.catchUp.Found.Local(m, g.disk.Body) })
+	body = b.WithLocal(body, func(m mark.Mark) []byte { return g.catchUp.Found.Local(m, g.bodyOfFound) })
 	if g.catchUp.Found.Add(b, body, true) {
 		b.Body = body
 		g.disk.Add(b)

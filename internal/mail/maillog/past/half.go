@@ -51,6 +51,9 @@ func (t *Term) HalfEra(id mark.Term) mark.Term {
 	return 0
 }
 
+// Replaced returns the batches of earlier terms that trims had replaced as it began. The caller must not change them.
+func (t *Term) Replaced() mark.Set { return t.replaced }
+
 // Vouches returns the half-open era that ended as this term began, if the log has all that was written in it, or 0.
 func (t *Term) Vouches() mark.Term { return t.vouches }
 
