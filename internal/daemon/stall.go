@@ -45,6 +45,9 @@ func (h host) fromDisk(read func() []byte) []byte {
 }
 
 func (h host) Read(log string, index uint64) []byte {
+	if record := h.Recent(log, index); record != nil && !h.d.halted.Load() { // as for most letters, which need then wait for no other goroutine
+		return record
+	}
 	return h.fromDisk(func() []byte { return h.Store.Read(log, index) })
 }
 

@@ -111,13 +111,18 @@ func (s *Store) Span(name string) (first, next uint64) {
 	return l.first, l.next
 }
 
+// Recent is Read for a record that is still in memory, so it cannot hang. It returns nil for any other.
+func (s *Store) Recent(name string, index uint64) []byte {
+	if name != disk.Own || !s.log(name).has(index) {
+		return nil
+	}
+	return s.recent.read(index)
+}
+
 // Read implements [disk.Disk].
 func (s *Store) Read(name string, index uint64) []byte {
 	l := s.log(name)
-	if !l.has(index) {
-		return nil
-	}
-	if record := s.recent.read(index); name == disk.Own && record != nil {
+	if record := s.Recent(name, index); record != nil || !l.has(index) {
 		return record
 	}
 	seg := l.segmentOf(index)
