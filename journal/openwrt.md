@@ -60,7 +60,7 @@ At 3c102458 the MIPS program took 6,586,000 bytes of flash: code 3.73 MB, Go's t
 | Option | Flash, each by itself | Verdict |
 |---|---|---|
 | One copy of each sort (`internal/sorts`) | -147 kB | Taken. Package `sort` has the same algorithms, so ties fall as before and no seed moves. |
-| Blank the tables of line numbers (`packaging/droplines`) | -440 kB | Taken, for MIPS only. A crash names functions and offsets, as `?:0 +0x1c`. For the line, build that commit without the step, and give the address to `go tool addr2line`. |
+| Blank the tables of line numbers (`packaging/droplines`) | -440 kB | Taken, for ARM too, whose program took 6.49 MB with them. A crash names functions and offsets, as `?:0 +0x1c`. For the line, build that commit without the step, and give the address to `go tool addr2line`. |
 | `-d=variablemakethreshold=0` | -34 kB | In reserve. It moves small slices to the heap. |
 | `-d=noopendefer` | -6 kB | Too little. |
 | No bounds checks | -161 kB | Refused: the node parses what strangers send. |

@@ -1,4 +1,4 @@
-// Command droplines blanks the tables of line numbers in a Go program, which take 0.44 MB of a MIPS router's flash.
+// Command droplines blanks the tables of line numbers in a Go program, which take 0.44 MB of a router's flash.
 // No address moves, so a crash still names each function and the offset in it, and a build of the same commit gives the line.
 package main
 
