@@ -68,8 +68,9 @@ func TestSetsOfNamesCannotOverlap(t *testing.T) {
 	if authority.do("network", "undelegate", "cape") != authority.do("network", "undelegate", "Cape") {
 		t.Error("a repeat gets another withdrawal")
 	}
-	authority.refuses("cape-1", "network", "delegate", "cape", "--names", "cape-*", "--out", t.TempDir())
-	authority.do("network", "delegate", "cape", "--names", "cape-b-*", "--out", t.TempDir())
+	authority.refuses("cape-1", "network", "delegate", "cape-b", "--names", "cape-*", "--out", t.TempDir())
+	authority.refuses("something else", "network", "delegate", "cape", "--names", "cape-b-*", "--out", t.TempDir())
+	authority.do("network", "delegate", "cape-b", "--names", "cape-b-*", "--out", t.TempDir())
 	authority.do("network", "enroll", request("cape-2"))
 }
 

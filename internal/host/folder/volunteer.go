@@ -69,8 +69,11 @@ func (a authority) checkDelegation(set *identity.Notices, d identity.Delegation)
 	for _, other := range inOffice(set) {
 		if other.Names.Overlaps(d.Names) {
 			return fmt.Errorf("%s overlaps %s, which the volunteer %s has: choose other names", d.Names, other.Names, other.Volunteer)
-		} else if other.Volunteer == d.Volunteer {
-			return fmt.Errorf("the volunteer %s has %s already: call this one something else", d.Volunteer, other.Names)
+		}
+	}
+	for _, other := range set.Delegations() { // one who is withdrawn can be withdrawn again, and that must not hit her successor
+		if other.Volunteer == d.Volunteer {
+			return fmt.Errorf("a volunteer called %s was given %s already: call this one something else", d.Volunteer, other.Names)
 		}
 	}
 	for _, decree := range set.Decrees() {
