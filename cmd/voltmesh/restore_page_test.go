@@ -109,6 +109,26 @@ func TestAFriendThatWasTakenOutOfTheSettingsStaysOutAfterALostDisk(t *testing.T)
 	}
 }
 
+// The node is stopped, so only the backup can know of the removal.
+func TestAFriendThatWasRemovedBeforeTheBackupStaysOutAfterARestore(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	members := line(t, 3)
+	home, gone := members[1], members[2]
+	home.do("send", gone.name, "all before this has its copy", "--wait")
+	home.kill()
+	home.do("friend", "remove", gone.name)
+	file, words := filepath.Join(t.TempDir(), "backup"), saved(t, fiveWords)
+	home.do("backup", file, "--passphrase-file", words)
+	check(t, os.RemoveAll(home.dir))
+	home.do("restore", file, "--passphrase-file", words)
+	home.start()
+	eventually(t, "the friends", func() bool { return !folder.MayLackFriends(home.dir) })
+	if list := home.do("friend", "list"); strings.Contains(list, gone.name) {
+		t.Error(list)
+	}
+}
+
 func TestOnlyAnOwnersTokenThatNobodyCouldOverhearMakesABackup(t *testing.T) {
 	t.Parallel()
 	n := prepare(t, "home")

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"harborline.example/voltmesh/internal/access"
@@ -15,6 +16,7 @@ import (
 
 // oldFriendsFile says that the friend list is that of a backup. A friend that the log has and the list lacks was then made
 // later. In any other folder its owner has removed it. The log cannot keep this, as it is restored into either kind.
+// It holds [Backup.Removed].
 const oldFriendsFile = "restored.friends"
 
 // Entry is all that the settings say of a friend, for [RegainFriend].
@@ -38,11 +40,23 @@ func MayLackFriends(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// RegainFriend adds one that such a folder lacks, unless its owner has removed the name since the restore. It reports whether it did.
+// removedNames are those that the owner has removed in this folder, or before the backup that [MayLackFriends] is about.
+func removedNames(dir string) ([]string, error) {
+	since, unread := readRemovals(dir)
+	before, err := ReadText(filepath.Join(dir, oldFriendsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	names := strings.Fields(before + "\n" + since)
+	slices.Sort(names)
+	return slices.Compact(names), cmp.Or(unread, err)
+}
+
+// RegainFriend adds one that such a folder lacks, unless its owner has removed the name. It reports whether it did.
 func RegainFriend(dir string, name identity.Name, entry string) (regained bool, _ error) {
 	n, err := Load(dir)
-	removals, unread := Removals(dir)
-	if err = cmp.Or(err, unread); err != nil || removals[name] > 0 {
+	removed, unread := removedNames(dir)
+	if err = cmp.Or(err, unread); err != nil || slices.Contains(removed, string(name)) {
 		return false, err
 	}
 	for _, f := range n.Friends {
