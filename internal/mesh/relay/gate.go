@@ -16,6 +16,9 @@ const (
 	// were not, the sender would take the gate for a faulty relay, and try to go round it.
 	together = 250 * time.Millisecond
 
+	// A repeat is this much longer than its first try at most. One that is longer has a body where that was only a question.
+	repeatGrows = 24
+
 	mostCrossers = 1024
 )
 
@@ -24,6 +27,7 @@ type crosser struct {
 	answerBy time.Duration
 	judgedAt time.Duration
 	stopped  bool // by that judgement
+	longest  int  // text that has crossed since the last answer
 }
 
 // stopsAtGate reports whether a packet is not worth the link in a slot, if that parts a stub from the rest.
@@ -41,16 +45,24 @@ func (r *Relay) stopsAtGate(now time.Duration, slot int, p *Packet) bool {
 	port := &r.ports[slot]
 	c := port.crossers[flowOf(p)]
 	if now >= c.judgedAt+together {
-		if c.judgedAt, c.stopped = now, p.Repeat && now < c.answerBy; c.stopped && !p.Urgent {
+		if c.judgedAt, c.stopped = now, p.Repeat && now < c.answerBy && p.text() <= c.longest+repeatGrows; c.stopped && !p.Urgent {
 			r.Send(now, &Packet{Kind: Notice, To: p.source(), Payload: Delay{To: p.To.ID, Next: c.answerBy - now}.encode()})
 		}
 	}
-	stops := c.stopped && !p.Urgent && (p.Repeat || p.Kind == Signal)
+	stops := c.stopped && !p.Urgent && (p.Repeat || p.Kind == Signal) && p.text() <= c.longest+repeatGrows
 	if !stops {
+		c.stopped, c.longest = false, max(c.longest, p.text())
 		c.answerBy = now + min(answerAcross+2*r.wait(slot)+port.friendsWait, 2*longestQuiet)
 	}
 	port.noteCrosser(now, flowOf(p), c)
 	return stops
+}
+
+// answeredAcross takes any packet that a link has brought. A sender that repeats itself after an answer knows what is missing.
+func (p *port) answeredAcross(packet *Packet) {
+	if packet.Kind == Signal && len(p.crossers) > 0 {
+		delete(p.crossers, [2]wire.ID{packet.To.ID, packet.From})
+	}
 }
 
 func (p *port) noteCrosser(now time.Duration, flow [2]wire.ID, c crosser) {
