@@ -51,7 +51,7 @@ func (r *Relay) stopsAtGate(now time.Duration, slot int, p *Packet) bool {
 	}
 	stops := c.stopped && !p.Urgent && (p.Repeat || p.Kind == Signal) && p.text() <= c.longest+repeatGrows
 	if !stops {
-		c.stopped, c.longest = false, max(c.longest, p.text())
+		c.longest = max(c.longest, p.text())
 		c.answerBy = now + min(answerAcross+2*r.wait(slot)+port.friendsWait, 2*longestQuiet)
 	}
 	port.noteCrosser(now, flowOf(p), c)

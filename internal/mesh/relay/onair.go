@@ -52,7 +52,7 @@ func (p *port) fills(bytes int) bool {
 func (r *Relay) foretellAnswer(now time.Duration, slot int, p *Packet) {
 	port, f := &r.ports[slot], r.load.flows[flowOf(p)]
 	next := min(unremarkedWait+2*port.friendsWait, 2*longestQuiet)
-	if !p.onAir || now-p.since+port.friendsWait < unremarkedWait || now+next < f.noticeAt+shortestQuiet {
+	if !p.onAir && !r.Fields.Parts(slot) || now-p.since+port.friendsWait < unremarkedWait || now+next < f.noticeAt+shortestQuiet {
 		return
 	}
 	f.noticeAt = now + next
