@@ -15,6 +15,8 @@ const (
 	// The answer leaves footprints for the request, and that for the receipt. Then the fields choose again, or two nodes that
 	// kept talking would keep their path for good.
 	mostReturns = 3
+
+	longestQuestion = 24 // bytes of text
 )
 
 type footprint struct {
@@ -53,9 +55,15 @@ func (r *Relay) retraces(now time.Duration, p *Packet) bool {
 	return f != nil
 }
 
-// tread leaves the footprint of a packet that may be replied to. A repeated question travels as a body.
+// asksAsBody reports whether a packet may be a question that travels as a body: a repeated one, or one on a thin way.
+// The sender of that may have just been cut off from the anchors that it names.
+func (p *Packet) asksAsBody() bool {
+	return p.Repeat || p.Kind == Body && p.Patient && p.text() <= longestQuestion
+}
+
+// tread leaves the footprint of a packet that may be replied to.
 func (r *Relay) tread(now time.Duration, slot int, p *Packet) {
-	if p.Upkeep || p.returns >= mostReturns || p.FromAnchors == (Anchors{}) || p.Kind != Signal && p.Kind != Directory && !p.Repeat {
+	if p.Upkeep || p.returns >= mostReturns || p.FromAnchors == (Anchors{}) || p.Kind != Signal && p.Kind != Directory && !p.asksAsBody() {
 		return
 	}
 	mayHaveCircled := p.slips > 0 || p.fallbacks > 0 || p.isScout() || p.aside != aside{}
