@@ -1,15 +1,20 @@
 """A clinic with two friends, which loses its disk while one of them is off."""
+import os
+
 from handrig import Node, befriend, until
 from couriers_rig import CONTROL, mail, need, up, wipe
 from restores_rig import covered
 
 
 class Town:
-    def __init__(self) -> None:
+    def __init__(self, release_of_near: str = "") -> None:
+        """It takes the name of the variable that has an earlier release's folder."""
         self.clinic, self.home, self.near, self.away = (Node(name) for name in ("clinic", "home", "near", "away"))
         for friend in (self.near, self.away):
             befriend(self.clinic, friend)
             befriend(self.home, friend)
+        if release_of_near:
+            self.near.program = [os.environ[release_of_near] + "/voltmesh"]
         up(self.clinic, self.home, self.near, self.away)
 
     def drown(self) -> None:
