@@ -30,6 +30,9 @@ So an authority that has gone back to a backup does no harm by withdrawing again
 
 A withdrawn set is not delegated again while any name in it is given: the successor could give those names a second time.
 
+The office at first gave a shut-out name as any other. On real processes, nodes that had exchanged mail with the old keys then took none from the new: a pin yields only to a notice about the name, and mail tells keys apart only by their generations.
+So such a name needs `--replace`, and begins at generation 1. That is not automatic, since each takes one of the 8,192 notices.
+
 ## One form for the rest
 
 Roles and the right to ask how nodes are needed signed words too. All are decrees, with one gossip and one place in the file of notices. Nodes pass on kinds that they do not know, so the next needs no upgrade of the nodes between.
@@ -37,4 +40,4 @@ Decrees are not in the log, since a node needs them to relay before its store is
 
 ## What a volunteer can still do
 
-Like any member that lies, she can stop mail: she can give one of her own names twice, or search for a name in her set with another's short ID. Neither gets her another's mail. Withdrawing her ends both.
+Like any member that lies, she can stop mail: she can give one of her own names twice, or search for a name in her set with another's short ID. Neither gets her another's mail. Withdrawing her ends both, but a name that she gave twice may also need new keys.

@@ -120,11 +120,11 @@ type member struct {
 	log          lockedBuffer
 }
 
-func enroll(authority place, name string) *member {
+func enroll(authority place, name string, flags ...string) *member {
 	t := authority.t
 	m := &member{place: place{t, filepath.Join(t.TempDir(), name)}, name: name, listen: freeAddress()}
 	request := m.do("init", name, "--listen", m.listen, "--api", freeAddress())
-	m.do("join", authority.do("network", "enroll", request))
+	m.do("join", authority.do(append([]string{"network", "enroll", request}, flags...)...))
 	var err error
 	m.api, err = client.Open(m.dir)
 	check(t, err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"harborline.example/voltmesh/internal/apps/lists"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -71,7 +72,50 @@ func TestSetsOfNamesCannotOverlap(t *testing.T) {
 	authority.refuses("cape-1", "network", "delegate", "cape-b", "--names", "cape-*", "--out", t.TempDir())
 	authority.refuses("something else", "network", "delegate", "cape", "--names", "cape-b-*", "--out", t.TempDir())
 	authority.do("network", "delegate", "cape-b", "--names", "cape-b-*", "--out", t.TempDir())
-	authority.do("network", "enroll", request("cape-2"))
+	second := request("cape-2")
+	authority.refuses("add --replace", "network", "enroll", second)
+	authority.refuses("has not been given", "network", "enroll", "--replace", request("cape-b-1"))
+	if given := authority.do("network", "enroll", "--replace", second); given != authority.do("network", "enroll", "--replace", second) {
+		t.Error("a repeat gets another certificate")
+	}
+}
+
+// afterAnImpostor has a home of that key write to the office, withdraws the volunteer, and has the name's next holder write.
+func afterAnImpostor(authority, stolen place, holder func() *member) {
+	office, hub, impostor := enroll(authority, "office"), enroll(authority, "hub"), enroll(stolen, "cape-1")
+	befriend(office, hub)
+	befriend(hub, impostor)
+	office.start()
+	hub.start()
+	impostor.start()
+	impostor.do("send", "office", "from the impostor", "--wait")
+	office.do("send", "cape-1", "to the impostor", "--wait")
+	office.do("announce", authority.do("network", "undelegate", "cape"))
+	eventually(authority.t, "the impostor to be dropped", func() bool { return len(hub.status().Friends) == 1 })
+	home := holder()
+	befriend(hub, home)
+	home.start()
+	home.do("send", "office", "from the home", "--wait", "--deadline", "30s")
+	office.do("send", "cape-1", "to the home", "--wait", "--deadline", "30s")
+	home.expectInbox("office: to the home")
+}
+
+func TestTheAuthorityGivesAShutOutNameAgain(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	cape, _ := delegate(authority, "cape")
+	afterAnImpostor(authority, cape, func() *member { return enroll(authority, "cape-1", "--replace") })
+}
+
+func TestAListedHomeGetsItsNameBackFromAnImpostor(t *testing.T) {
+	knownissue.Expect(t, "A withdrawal does not give a home its name back")
+	authority := newAuthority(t)
+	cape, _ := delegate(authority, "cape")
+	stolen := place{t, filepath.Join(t.TempDir(), "stolen")}
+	check(t, os.CopyFS(stolen.dir, os.DirFS(cape.dir)))
+	home := enroll(cape, "cape-1")
+	authority.do("network", "list", "--import", saved(t, cape.do("network", "list")))
+	afterAnImpostor(authority, stolen, func() *member { return home })
 }
 
 func TestAWithdrawnVolunteersListedHomesStay(t *testing.T) {

@@ -99,6 +99,9 @@ func (a authority) record(decrees *identity.Notices, m *identity.Membership, sav
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := cmp.Or(checkFree(decrees, name), checkNoRole(decrees, name)); err != nil {
 			return err
+		} else if d, may := mayHaveGiven(decrees, name); may {
+			return fmt.Errorf(`the key of the withdrawn volunteer %s may have given the name %s. To let a home of hers back in, `+
+				`take its certificate with "voltmesh network list --import FILE --withdrawn". Only for a node that has never joined, add --replace`, d.Volunteer, name)
 		}
 		return save(path, m.String()+"\n")
 	}

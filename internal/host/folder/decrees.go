@@ -70,6 +70,16 @@ func checkFree(decrees *identity.Notices, name identity.Name) error {
 	return nil
 }
 
+// mayHaveGiven returns a volunteer whose key can sign a name, whatever the authority's record says.
+func mayHaveGiven(decrees *identity.Notices, name identity.Name) (identity.Delegation, bool) {
+	for _, d := range decrees.Delegations() {
+		if d.Names.Covers(name) {
+			return d, true
+		}
+	}
+	return identity.Delegation{}, false
+}
+
 // inOffice returns the delegations that are not withdrawn.
 func inOffice(decrees *identity.Notices) []identity.Delegation {
 	return slices.DeleteFunc(slices.Clone(decrees.Delegations()), decrees.Withdrawn)

@@ -151,6 +151,9 @@ func Replace(dir string, request identity.Request) (identity.Membership, error) 
 	name, keys := request.Name(), request.Keys()
 	m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, name, keys)}
 	err = editing(dir, func() error {
+		if given, err := a.replaceUnlisted(&m); given || err != nil {
+			return err
+		}
 		history, err := a.history(name)
 		if err != nil {
 			return err
@@ -168,6 +171,29 @@ func Replace(dir string, request identity.Request) (identity.Membership, error) 
 		return err
 	})
 	return m, err
+}
+
+// replaceUnlisted gives a name that only a withdrawn volunteer can have given before, and reports whether this is one.
+// Nodes may have mail of the keys that are shut out, and mail tells keys apart only by their generations.
+func (a authority) replaceUnlisted(m *identity.Membership) (given bool, _ error) {
+	c := m.Certificate
+	path := issuedPath(a.dir, c.Name, ".cert")
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	decrees, err := a.decrees()
+	if err != nil {
+		return false, err
+	} else if _, may := mayHaveGiven(decrees, c.Name); !may || checkFree(decrees, c.Name) != nil {
+		return false, nil
+	} else if err := checkNoRole(decrees, c.Name); err != nil {
+		return false, err
+	}
+	text, first := m.String()+"\n", identity.Notice{Name: c.Name, Keys: c.Keys}
+	if m.Notice, err = a.issue([]identity.Notice{first}, identity.IssueNotice(a.keys, c.Name, 1, c.Keys).Following(first), 0); err != nil {
+		return false, err
+	}
+	return true, Save(path, text) // last, so that a crash leaves the name not given
 }
 
 // Revoke returns the notice that takes a name from its keys. Only Replace gives it again. An authority that has gone back
