@@ -48,7 +48,7 @@ func TestMailTakesItsTurnAfterAHealAsFarAsItCanAfford(t *testing.T) {
 
 func TestATurnLeavesTimeForTwoOfALongTimeout(t *testing.T) {
 	s := healed(t, mail.Offer{Body: []byte("old"), Deadline: time.Hour})
-	path, began := &s.o.unsettled[0].to.queue.path, s.Now
+	path, began := &s.o.lineup.unsettled[0].to.queue.path, s.Now
 	path.Answered(9*time.Second, time.Second) // in a lag before the cut
 	for len(s.requests) == 0 && s.Now < began+time.Minute {
 		s.Wait(100 * time.Millisecond)
@@ -76,9 +76,9 @@ func TestADraftIsTakenForLostWithItsQuestion(t *testing.T) {
 
 // accept is Send with no waiting.
 func (o *Outbox) accept(now, offeredAt time.Duration, offer *mail.Offer) (*message, error) {
-	tag := o.tagOf(now, offer)
-	if m, err := o.judge(now, tag, offer); m != nil || err != nil {
+	tag := o.intake.tagOf(now, offer)
+	if m, err := o.intake.judge(now, tag, offer); m != nil || err != nil {
 		return m, err
 	}
-	return o.writeOffer(now, &heldOffer{offer: *offer, offeredAt: offeredAt}, tag, nil), nil
+	return o.intake.write(now, &heldOffer{offer: *offer, offeredAt: offeredAt}, tag, nil), nil
 }

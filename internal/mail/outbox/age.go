@@ -10,7 +10,7 @@ import (
 // ageOf returns the time since a letter that is not settled was accepted.
 func (o *Outbox) ageOf(now time.Duration, m *message) (time.Duration, wire.Accuracy) {
 	age := max(0, o.log.Clock(now)-m.accepted)
-	switch made := o.placeOf(m); {
+	switch made := o.lineup.placeOf(m); {
 	case o.Origins[m.tag] != nil: // it was imported with the time that its date gave
 		return age, wire.Estimated
 	case m.shared != 0 && age >= o.log.Uptime(now):

@@ -22,14 +22,14 @@ const (
 
 // admitAuthor is admit, with the limits on one person. Failed letters count only against the node, which can abandon them.
 // The porter keeps its own limits.
-func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
-	if err := cmp.Or(o.roles.admit(offer), o.admitToPerson(now, offer)); err != nil {
+func (l *limits) admitAuthor(now time.Duration, offer *mail.Offer) error {
+	if err := cmp.Or(l.o.roles.admit(offer), l.admitToPerson(now, offer)); err != nil {
 		return err
 	}
 	if offer.Author == 0 || offer.Author == mail.PorterTray {
-		return o.admit(now, offer)
+		return l.admit(now, offer)
 	}
-	w, bytes := o.writer(offer.Author), offer.Size()
+	w, bytes := l.writer(offer.Author), offer.Size()
 	for _, m := range w.letters {
 		bytes += m.size
 	}
@@ -38,13 +38,13 @@ func (o *Outbox) admitAuthor(now time.Duration, offer *mail.Offer) error {
 	}
 	allowance := w.urgent
 	if pieces := letter.Count(offer.Size()); !offer.Urgent {
-		return o.admit(now, offer)
+		return l.admit(now, offer)
 	} else if pieces > authorBurst {
 		return fmt.Errorf("%w: a person's urgent message can have about 12 kB", mail.ErrBadOffer)
 	} else if wait := allowance.Take(now, pieces, authorBurst, authorGap); wait > 0 {
 		return &mail.Busy{Cause: "this person's allowance of urgent mail is used up", RetryAfter: (wait + time.Second - 1).Truncate(time.Second)}
 	}
-	err := o.admit(now, offer)
+	err := l.admit(now, offer)
 	if err == nil {
 		w.urgent = allowance
 	}
@@ -60,18 +60,18 @@ type writer struct {
 }
 
 // writer lists just the letters that are pending. It is made when first asked for, as any keyed letter seems to have an author.
-func (o *Outbox) writer(author mail.Tray) *writer {
-	w := o.writers[author]
+func (l *limits) writer(author mail.Tray) *writer {
+	w := l.writers[author]
 	if w == nil {
-		if w = (&writer{failed: map[*message]bool{}}); o.writers == nil {
-			o.writers = map[mail.Tray]*writer{}
+		if w = (&writer{failed: map[*message]bool{}}); l.writers == nil {
+			l.writers = map[mail.Tray]*writer{}
 		}
-		for _, m := range o.unsettled {
+		for _, m := range l.o.lineup.unsettled {
 			if m.tag.Author() == author {
 				w.letters = append(w.letters, m)
 			}
 		}
-		o.writers[author] = w
+		l.writers[author] = w
 	}
 	w.letters = slices.DeleteFunc(w.letters, func(m *message) bool {
 		if m.unsettled != nil && !m.pending() {
@@ -99,7 +99,7 @@ func (w *writer) add(m *message) {
 
 // DescribeTray fills in the outbox's part of a person's status.
 func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayStatus) {
-	w := o.writer(author)
+	w := o.limits.writer(author)
 	if s.Pending += len(w.letters); len(w.letters) > 0 {
 		s.Oldest, s.OldestIs = o.ageOf(now, slices.MinFunc(w.letters, func(a, b *message) int { return cmp.Compare(a.accepted, b.accepted) }))
 	}
@@ -119,10 +119,10 @@ func (q *queue) cancelShutOut(now time.Duration, first *message) {
 			hers = append(hers, m)
 		}
 	}
-	if len(hers) == q.open.letters && q.letters < maxLettersToFull && !q.o.hogs(q) {
+	if len(hers) == q.open.letters && q.letters < maxLettersToFull && !q.o.budget.hogs(q) {
 		return
 	}
 	for _, m := range hers {
-		q.o.lapse(now, m)
+		q.o.timetable.lapse(now, m)
 	}
 }

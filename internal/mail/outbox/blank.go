@@ -25,13 +25,14 @@ func (l *letterRecord) encodeSettled(verdict letter.Verdict) []byte {
 
 // Blank implements [maillog.Blanker]. A letter with no body lapses unless its outcome is known, so that needs a copy first.
 // One that is merely gone keeps its body, since it may be the twin of a pending one, which would lapse with it.
-func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
+func (t *trimmer) Blank(record maillog.Record) (maillog.Text, []byte) {
+	o := t.o
 	if record.Data[0] != kindLetter {
 		return maillog.NoText, nil
 	}
 	l := readLetter(wire.NewReader(record.Data[1:]))
 	number := o.presentNumber(record.Mark, &l)
-	m, i := o.byNumber[number], o.ledger.finals.of(number)
+	m, i := o.catalog.byNumber[number], o.ledger.finals.of(number)
 	switch {
 	case l.stored() == 0:
 		return maillog.NoText, nil
@@ -40,7 +41,7 @@ func (o *Outbox) Blank(record maillog.Record) (maillog.Text, []byte) {
 		return maillog.NoText, nil
 	case i < 0:
 		return maillog.LiveText, nil
-	case !o.log.Copier.Copied(o.ledger.finals.Shared(i).home):
+	case !t.log.Copier.Copied(o.ledger.finals.Shared(i).home):
 		return maillog.DyingText, nil
 	case slices.Contains(purgedVerdicts[:], o.ledger.finals.Shared(i).verdict):
 		return maillog.DeadText, l.encodeSettled(o.ledger.finals.Shared(i).verdict)

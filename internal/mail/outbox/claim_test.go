@@ -93,10 +93,10 @@ func TestAClaimHasTheLastPositionAfterRestartsAndTrims(t *testing.T) {
 		if _, err := s.o.accept(s.Now, s.Now, &mail.Offer{To: "other", Body: make([]byte, 500), Deadline: time.Hour}); err != nil {
 			t.Fatal(err)
 		}
-		s.o.settle(s.Now, s.o.queueOf("other").open.first, letter.Unknown)
+		s.o.settlement.settle(s.Now, s.o.queueOf("other").open.first, letter.Unknown)
 		s.Wait(time.Millisecond)
 	}
-	if s.restart(); s.o.withNumber(s.numbers[1]) != nil {
+	if s.restart(); s.o.catalog.withNumber(s.numbers[1]) != nil {
 		t.Fatal("no outcome was forgotten")
 	}
 	s.drownFar(20)

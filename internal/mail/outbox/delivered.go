@@ -2,6 +2,8 @@ package outbox
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/feed"
@@ -26,31 +28,41 @@ const (
 	notNeeded                  // a friend has the note of its verdict, or none has its letter, or it is not final
 )
 
+// settlement takes a letter from its verdict to an outcome that can be shown.
+type settlement struct {
+	component
+	noted    []*message // their verdicts wait for a copy
+	settling []*message // their outcomes cannot be shown yet, or follow one that cannot
+
+	unkeptNamed map[mark.Mark]bool // until the outbox is open: the letters that marks must name, of those whose outcomes are not Kept
+}
+
 // settle takes a letter out of its queue for good.
-func (o *Outbox) settle(now time.Duration, m *message, verdict letter.Verdict) {
-	o.finish(now, m, verdict)
-	o.insure(now, m)
+func (s *settlement) settle(now time.Duration, m *message, verdict letter.Verdict) {
+	s.finish(now, m, verdict)
+	s.insure(now, m)
 }
 
 // insure writes the outcome of a letter that is finished, or else a note of its verdict.
-func (o *Outbox) insure(now time.Duration, m *message) {
+func (s *settlement) insure(now time.Duration, m *message) {
 	switch {
-	case plain(m.verdict) == abandoned || !o.mayBeAtAFriend(m):
-		o.conclude(now, m, notNeeded)
-	case len(o.noted) == 0 && o.log.Copier.CanName():
-		o.conclude(now, m, named)
+	case plain(m.verdict) == abandoned || !s.mayBeAtAFriend(m):
+		s.conclude(now, m, notNeeded)
+	case len(s.noted) == 0 && s.log.Copier.CanName():
+		s.conclude(now, m, named)
 	default:
 		m.noted = m.verdict
-		m.notedIn = o.appendEnd(now, m, m.appendVerdict(encodeNote(kindVerdict, m.number))).Home
-		o.awaitCopy(m)
+		m.notedIn = s.appendEnd(now, m, m.appendVerdict(encodeNote(kindVerdict, m.number))).Home
+		s.awaitCopy(m)
 	}
 }
 
-func (o *Outbox) mayBeAtAFriend(m *message) bool {
-	return m.home.Batch != nil && o.log.Copier.MayHold(m.home.Batch) != 0
+func (s *settlement) mayBeAtAFriend(m *message) bool {
+	return m.home.Batch != nil && s.log.Copier.MayHold(m.home.Batch) != 0
 }
 
-func (o *Outbox) finish(now time.Duration, m *message, verdict letter.Verdict) {
+func (s *settlement) finish(now time.Duration, m *message, verdict letter.Verdict) {
+	o := s.o
 	if m.lapse == nil && verdict != letter.Taken {
 		o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, cmp.Or(m.role, m.to.name)
 	}
@@ -64,11 +76,11 @@ func (o *Outbox) finish(now time.Duration, m *message, verdict letter.Verdict) {
 }
 
 // awaitCopy lets the note of a verdict stand in for the outcome. The letter's record stays live, but not its body.
-func (o *Outbox) awaitCopy(m *message) {
+func (s *settlement) awaitCopy(m *message) {
 	if m.lapse == nil {
-		o.live, m.cost = o.live-m.stored(), m.cost-m.stored()
+		s.o.live, m.cost = s.o.live-m.stored(), m.cost-m.stored()
 	}
-	m.final, o.noted = &event{Item: feed.Item{Key: m.notedIn.Batch.EndKey()}}, append(o.noted, m)
+	m.final, s.noted = &event{Item: feed.Item{Key: m.notedIn.Batch.EndKey()}}, append(s.noted, m)
 }
 
 // isNoted reports whether a letter's verdict has a note, and no outcome yet.
@@ -78,26 +90,26 @@ func (m *message) isNoted() bool { return m.unsettled != nil && m.noted != 0 }
 func (m *message) hasOutcome() bool { return m.final != nil && !m.isNoted() }
 
 // mayHaveLostOutcome reports whether a noted letter may have had an outcome before a catch-up.
-func (o *Outbox) mayHaveLostOutcome(m *message) bool { return m.final.Key.Term < o.log.Term() }
+func (s *settlement) mayHaveLostOutcome(m *message) bool { return m.final.Key.Term < s.log.Term() }
 
 // conclude writes the outcome of a letter that has left its queue.
-func (o *Outbox) conclude(now time.Duration, m *message, by insurance) {
-	m.noted, m.notedIn, o.live = 0, maillog.Home{}, o.live-m.cost
-	o.writeFinal(now, m, by)
+func (s *settlement) conclude(now time.Duration, m *message, by insurance) {
+	m.noted, m.notedIn, s.o.live = 0, maillog.Home{}, s.o.live-m.cost
+	s.writeFinal(now, m, by)
 }
 
 // concludeNoted goes in order, so outcomes are listed in that of their verdicts.
-func (o *Outbox) concludeNoted(now time.Duration) {
-	for ; len(o.noted) > 0; o.noted[0], o.noted = nil, o.noted[1:] {
-		switch m := o.noted[0]; {
+func (s *settlement) concludeNoted(now time.Duration) {
+	for ; len(s.noted) > 0; s.noted[0], s.noted = nil, s.noted[1:] {
+		switch m := s.noted[0]; {
 		case !m.isNoted():
-		case !o.log.Room(maillog.Last, 0):
+		case !s.log.Room(maillog.Last, 0):
 			return
-		case o.log.Copier.Copied(m.notedIn):
-			m.recalled = o.mayHaveLostOutcome(m)
-			o.conclude(now, m, notNeeded)
-		case !o.mayHaveLostOutcome(m) && o.log.Copier.CanName():
-			o.conclude(now, m, named)
+		case s.log.Copier.Copied(m.notedIn):
+			m.recalled = s.mayHaveLostOutcome(m)
+			s.conclude(now, m, notNeeded)
+		case !s.mayHaveLostOutcome(m) && s.log.Copier.CanName():
+			s.conclude(now, m, named)
 		default:
 			return
 		}
@@ -105,26 +117,27 @@ func (o *Outbox) concludeNoted(now time.Duration) {
 }
 
 // restoreNoted is for a letter that was replayed with a verdict.
-func (o *Outbox) restoreNoted(now time.Duration, m *message) {
-	o.finish(now, m, m.noted)
-	if o.awaitCopy(m); m.bodiless && m.lapse == nil && m.cancelledBy.None() {
-		o.lapse(now, m)
+func (s *settlement) restoreNoted(now time.Duration, m *message) {
+	s.finish(now, m, m.noted)
+	if s.awaitCopy(m); m.bodiless && m.lapse == nil && m.cancelledBy.None() {
+		s.o.timetable.lapse(now, m)
 	}
 }
 
 // recallDeliveries settles the letters that a mark names again as the outbox opens, and those whose blanked record has their outcome.
-func (o *Outbox) recallDeliveries(now time.Duration, all []*message) {
+func (s *settlement) recallDeliveries(now time.Duration, all []*message) {
+	o := s.o
 	recall := func(m *message, verdict letter.Verdict, by insurance) {
 		switch {
 		case m.isNoted():
 			m.verdict = verdict
 		case m.Unsettled() && !(m.stopped && verdict == letter.Taken):
-			o.finish(now, m, verdict)
+			s.finish(now, m, verdict)
 		default:
 			return
 		}
-		if o.conclude(now, m, by); m.lapse == nil { // one that has lapsed is in the other heap
-			o.deadlines.Set(m, wire.Never) // or it could be listed as unconfirmed
+		if s.conclude(now, m, by); m.lapse == nil { // one that has lapsed is in the other heap
+			o.timetable.deadlines.Set(m, wire.Never) // or it could be listed as unconfirmed
 		}
 		m.recalled = true
 	}
@@ -133,28 +146,94 @@ func (o *Outbox) recallDeliveries(now time.Duration, all []*message) {
 			recall(m, m.purgedAs, notNeeded)
 		}
 	}
-	for _, s := range o.log.Copier.Settled() {
-		if m, row := o.byNumber[s.Number], o.ledger.finals.of(s.Number); m != nil {
-			recall(m, letter.Verdict(s.Verdict), named)
+	for _, mention := range s.log.Copier.Settled() {
+		if m, row := o.catalog.byNumber[mention.Number], o.ledger.finals.of(mention.Number); m != nil {
+			recall(m, letter.Verdict(mention.Verdict), named)
 		} else if row >= 0 && plain(o.ledger.finals.Shared(row).verdict) == abandoned {
-			o.shelf.settle(now, row, letter.Verdict(s.Verdict)).recalled = true
+			o.shelf.settle(now, row, letter.Verdict(mention.Verdict)).recalled = true
 		}
 	}
-	for _, m := range o.settling { // no friend may have had their marks yet
-		if o.unkeptNamed[m.number] {
-			o.nameInMarks(m)
+	for _, m := range s.settling { // no friend may have had their marks yet
+		if s.unkeptNamed[m.number] {
+			s.nameInMarks(m)
 		}
 	}
-	o.unkeptNamed = nil
-	o.log.Copier.WatchOutcomes(func(number mark.Mark) bool {
+	s.unkeptNamed = nil
+	s.log.Copier.WatchOutcomes(func(number mark.Mark) bool {
 		f := &o.ledger.finals
 		// A forgotten outcome came before the first that is left, and batches are copied in order.
-		return f.Len() == 0 || o.log.Copier.Copied(f.Shared(max(0, f.of(number))).home)
+		return f.Len() == 0 || s.log.Copier.Copied(f.Shared(max(0, f.of(number))).home)
 	})
 }
 
-func (o *Outbox) nameInMarks(m *message) {
-	if plain(m.verdict) != abandoned && m.to.name != o.name { // an earlier release did not say which outcomes need that
-		o.log.Copier.NoteSettled(m.number, byte(m.verdict))
+func (s *settlement) nameInMarks(m *message) {
+	if plain(m.verdict) != abandoned && m.to.name != s.o.name { // an earlier release did not say which outcomes need that
+		s.log.Copier.NoteSettled(m.number, byte(m.verdict))
 	}
+}
+
+// outcomeCanWait is true only if a later letter is under way. So a client that waits for each outcome is not slowed.
+func (s *settlement) outcomeCanWait(now time.Duration, m *message) bool {
+	if m.verdict != letter.Taken || m.unsettled == nil || m.due < s.log.Clock(now)+time.Second || len(s.o.lineup.unsettled) == 0 {
+		return false
+	}
+	newest := s.o.lineup.unsettled[len(s.o.lineup.unsettled)-1]
+	return m.number.Less(newest.number) && newest.unsettled != nil && newest.final == nil
+}
+
+// appendEnd writes a record that has a letter's verdict.
+func (s *settlement) appendEnd(now time.Duration, m *message, data []byte) maillog.Record {
+	if s.outcomeCanWait(now, m) {
+		return s.log.AppendAtLeisure(now, data, m.home)
+	}
+	return s.log.AppendEnd(now, data, m.home)
+}
+
+// writeFinal gives a letter with no number that of its outcome.
+func (s *settlement) writeFinal(now time.Duration, m *message, by insurance) {
+	o := s.o
+	if by == named {
+		s.nameInMarks(m)
+	}
+	record, d := s.appendEnd(now, m, m.encodeFinal(by)), m.to
+	s.log.Ended(s.log.Key(m.number))
+	m.number, m.final, m.home, s.settling = cmp.Or(m.number, record.Mark), newEvent(record), record.Home, append(s.settling, m)
+	o.tellScribe(now, m)
+	if o.ledger.putFinal(-1, m); d.isNew() {
+		return
+	}
+	if d.keeps != nil {
+		o.live -= d.keeps.cost
+	}
+	d.keeps, o.live = m.final, o.live+m.final.cost
+}
+
+// confirm files the letters whose outcomes can be shown, and forgets the oldest.
+func (s *settlement) confirm(now time.Duration) {
+	o := s.o
+	if len(s.settling) == 0 {
+		return
+	}
+	for len(s.settling) > 0 && s.shown(s.settling[0]) {
+		m := s.settling[0]
+		if m.lapse == nil {
+			o.timetable.deadlines.Set(m, wire.Never)
+		} else {
+			o.timetable.overdue.Set(m, wire.Never)
+		}
+		if m.withheld {
+			m.withheld, o.live = false, o.live-m.cost
+		}
+		m.unsettled, s.settling[0], s.settling = nil, nil, s.settling[1:]
+		o.catalog.file(m)
+		s.log.Remember(now) // or a restart with no friend in reach could not tell that it may show this
+		if o.oldest(m.to); m.tag.Keyed() {
+			o.author.Settled(m)
+		}
+	}
+	if waiting := o.timetable.deadlines.Len() + o.timetable.overdue.Len(); len(o.lineup.unsettled) > 2*waiting {
+		o.lineup.unsettled = slices.DeleteFunc(o.lineup.unsettled, func(m *message) bool { return m.unsettled == nil })
+		maps.DeleteFunc(o.lineup.places, func(m *message, _ mark.Mark) bool { return m.unsettled == nil })
+	}
+	o.forgetOldest(now)
 }

@@ -32,14 +32,14 @@ func (m *message) lostID() lostID {
 	return lostID{number: m.number}
 }
 
-func (o *Outbox) lostLetterID(text string) lostID {
-	number, tag, _ := letter.ParseID(o.name, text)
+func (d *disowned) letterID(text string) lostID {
+	number, tag, _ := letter.ParseID(d.o.name, text)
 	return lostID{number, tag}
 }
 
-// lostAuthorID is no letter's, as that has a number or a tag, and never both.
-func (o *Outbox) lostAuthorID(text string) lostID {
-	return lostID{mark.Mark{Place: 1}, o.tagger.Tag(&mail.Offer{IdempotencyKey: text})}
+// authorID is no letter's, as that has a number or a tag, and never both.
+func (d *disowned) authorID(text string) lostID {
+	return lostID{mark.Mark{Place: 1}, d.o.tagger.Tag(&mail.Offer{IdempotencyKey: text})}
 }
 
 // lostID is no letter's or alert's.
@@ -51,6 +51,7 @@ func (id BodyID) lostID() lostID {
 
 // disowned has the latest of those ids, and the marks of their records.
 type disowned struct {
+	component
 	at    map[lostID]mark.Mark
 	order []lostID
 }
@@ -74,7 +75,7 @@ func (d *disowned) drop(id lostID) {
 
 func readLostID(r *wire.Reader) lostID { return lostID{mark.Read(r, none), letter.ReadTag(r)} }
 
-func (o *Outbox) mostDisowned() int { return max(1, o.log.Memory()/8) }
+func (d *disowned) most() int { return max(1, d.log.Memory()/8) }
 
 // Live implements [maillog.User].
 func (d *disowned) Live() int {
@@ -90,35 +91,35 @@ func (d *disowned) Carry(record maillog.Record) []byte {
 }
 
 // disown returns the mark of the id's record, or none if there is no room for one.
-func (o *Outbox) disown(now time.Duration, id lostID) mark.Mark {
-	if at := o.disowned.at[id]; (at.None() || at.Term < o.log.Term()) && !o.log.Failing() && o.log.Room(maillog.Small, 0) {
-		o.disowned.add(id, o.log.Append(now, id.tag.Append(id.number.Append([]byte{kindDisowned}, none))).Mark, o.mostDisowned())
+func (d *disowned) disown(now time.Duration, id lostID) mark.Mark {
+	if at := d.at[id]; (at.None() || at.Term < d.log.Term()) && !d.log.Failing() && d.log.Room(maillog.Small, 0) {
+		d.add(id, d.log.Append(now, id.tag.Append(id.number.Append([]byte{kindDisowned}, none))).Mark, d.most())
 	}
-	return o.disowned.at[id]
+	return d.at[id]
 }
 
 // cancelLost answers once the id's record would outlast this disk.
-func (o *Outbox) cancelLost(now time.Duration, id lostID, answer error, done func(error)) {
-	if at := o.disown(now, id); at.None() {
+func (d *disowned) cancelLost(now time.Duration, id lostID, answer error, done func(error)) {
+	if at := d.disown(now, id); at.None() {
 		done(mail.ErrDiskFull)
 	} else {
-		o.calls.Await(o.log, at, func(err error) { done(cmp.Or(err, answer)) })
+		d.o.calls.Await(d.log, at, func(err error) { done(cmp.Or(err, answer)) })
 	}
 }
 
-// settleDisowned leaves a keyed letter alone if its offer has been repeated since.
-func (o *Outbox) settleDisowned(now time.Duration, all iter.Seq[*message], unsettled []*message) {
-	if len(o.disowned.order) == 0 {
+// settle leaves a keyed letter alone if its offer has been repeated since.
+func (d *disowned) settle(now time.Duration, all iter.Seq[*message], unsettled []*message) {
+	if len(d.order) == 0 {
 		return
 	}
 	for m := range all {
-		if at, is := o.disowned.at[m.lostID()]; is && m.tag.Keyed() && at.Term <= m.number.Term {
-			o.disowned.drop(m.lostID())
+		if at, is := d.at[m.lostID()]; is && m.tag.Keyed() && at.Term <= m.number.Term {
+			d.drop(m.lostID())
 		}
 	}
 	for _, m := range slices.Backward(unsettled) {
-		if _, is := o.disowned.at[m.lostID()]; is && !m.forgotten && m.final == nil {
-			o.settle(now, m, letter.Unknown)
+		if _, is := d.at[m.lostID()]; is && !m.forgotten && m.final == nil {
+			d.o.settlement.settle(now, m, letter.Unknown)
 		}
 	}
 }

@@ -72,17 +72,17 @@ func (o *Outbox) SetAuthor(a Author) Door {
 func (d Door) Tag(offer *mail.Offer) letter.Tag { return d.o.tagger.Tag(offer) }
 
 // Find returns the letter with a key, or nil. One that has settled may be a new copy each time.
-func (d Door) Find(key letter.Key) *Letter { return d.o.withKey(key) }
+func (d Door) Find(key letter.Key) *Letter { return d.o.catalog.withKey(key) }
 
 // MayLackKeys reports whether a keyed letter that the node should still remember may have been lost.
-func (d Door) MayLackKeys() bool { return d.o.mayLackKeys() }
+func (d Door) MayLackKeys() bool { return d.o.catalog.mayLackKeys() }
 
 // All yields the letters that are remembered, in no order.
-func (d Door) All() iter.Seq[*Letter] { return d.o.remembered }
+func (d Door) All() iter.Seq[*Letter] { return d.o.catalog.remembered }
 
 // Sharing returns the pending letters with that body.
 func (d Door) Sharing(body BodyID) []*Letter {
-	return slices.DeleteFunc(slices.Clone(d.o.unsettled), func(m *message) bool { return !m.pending() || m.shared != body })
+	return slices.DeleteFunc(slices.Clone(d.o.lineup.unsettled), func(m *message) bool { return !m.pending() || m.shared != body })
 }
 
 // Keys is the first generation of a name that a letter which is accepted now can go to.
@@ -97,13 +97,13 @@ func (d Door) EraBefore(name identity.Name, record mark.Mark) mark.Term {
 }
 
 // Unsettled is the number of letters that are pending or unconfirmed.
-func (d Door) Unsettled() int { return d.o.deadlines.Len() + d.o.overdue.Len() }
+func (d Door) Unsettled() int { return d.o.timetable.deadlines.Len() + d.o.timetable.overdue.Len() }
 
 // Roomy reports whether those take under a quarter of the memory for pending ones.
-func (d Door) Roomy() bool { return d.o.share(d.Unsettled(), d.o.queued) < 4 }
+func (d Door) Roomy() bool { return d.o.budget.share(d.Unsettled(), d.o.queued) < 4 }
 
 // Filled is how much of that memory keeps out new mail, in sixteenths.
-func (d Door) Filled() int { return d.o.filled(0) }
+func (d Door) Filled() int { return d.o.budget.filled(0) }
 
 // Progress is how the mail and the queries to one name fare.
 type Progress int
@@ -137,11 +137,11 @@ func (d Door) Admit(now time.Duration, offer *mail.Offer, oneOfMany bool) error 
 	if d.o.pending >= maxLetters/16*15 {
 		return errOutboxFull
 	}
-	if !d.o.roomForKey(now, offer) {
+	if !d.o.limits.roomForKey(now, offer) {
 		return errKeysFull
 	}
 	if q := d.o.queueOf(offer.To); q != nil {
-		if err := d.o.admitTo(q, offer); err != nil {
+		if err := d.o.limits.admitTo(q, offer); err != nil {
 			return err
 		}
 	}
@@ -152,24 +152,24 @@ func (d Door) Admit(now time.Duration, offer *mail.Offer, oneOfMany bool) error 
 		!flow.Fits[cargo](&d.o.loaded, now, nil, limit, len(offer.Body)+relay.Allowance(limit)/2) {
 		return errLoaded
 	}
-	return d.o.admitToWay(now, offer)
+	return d.o.limits.admitToWay(now, offer)
 }
 
 // LookUpWay starts a look-up if an offer is refused for what is only assumed of its way. It reports whether it did.
 func (d Door) LookUpWay(now time.Duration, offer *mail.Offer) bool {
-	return d.o.dependsOnWay(now, offer)
+	return d.o.held.dependsOnWay(now, offer)
 }
 
 // RoomFor refuses a letter that the node has no place for, if it has memory for so many spare ones.
 func (d Door) RoomFor(offer *mail.Offer, need maillog.Need, spare int) error {
-	return d.o.roomPast(offer, need, spare)
+	return d.o.limits.roomPast(offer, need, spare)
 }
 
 // Release answers the offers to those names that are held or staged, as the Author is about to accept later mail for them.
 func (d Door) Release(now time.Duration, names []identity.Name) {
 	for _, name := range names {
-		d.o.answerHeld(now, name)
-		d.o.writeStagedTo(now, name)
+		d.o.held.answer(now, name)
+		d.o.staging.writeTo(now, name)
 	}
 }
 
@@ -191,13 +191,13 @@ type Terms struct {
 func (d Door) Write(now time.Duration, offer mail.Offer, terms Terms) *Letter {
 	o, tag := d.o, d.Tag(&offer)
 	terms.to = offer.To
-	m := o.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms)
+	m := o.intake.enter(now, now-(o.log.Clock(now)-terms.Accepted), tag, &offer, terms)
 	if q := m.to.queue; q != nil && q.usedAt == 0 {
 		q.brief = terms.OneOfMany
 	}
 	if terms.Cancelled {
 		o.log.Join()
-		o.lapse(now, m)
+		o.timetable.lapse(now, m)
 	} else if terms.Overtaken {
 		o.log.Join()
 		o.stand(now, m, overtaken)
@@ -217,7 +217,7 @@ func (d Door) Extend(now time.Duration, m *Letter, due time.Duration, urgent boo
 	if m.due < due {
 		d.o.carrier.Prolonged(now, m)
 		m.due = due
-		d.o.deadlines.Set(m, due)
+		d.o.timetable.deadlines.Set(m, due)
 	}
 	if urgent && !m.urgent {
 		if m.urgent = true; m.to.queue.urgentTo.Less(m.number) {
@@ -231,17 +231,17 @@ func (d Door) Extend(now time.Duration, m *Letter, due time.Duration, urgent boo
 func (d Door) Cancel(now time.Duration, m *Letter, cause mark.Mark) mark.Mark {
 	m.bodiless = m.bodiless || !cause.None() && !d.o.log.Fresh(cause)
 	if !d.o.log.Reached(maillog.Confirmed, cause) && d.o.log.Clock(now) < m.due {
-		d.o.cancel(now, m)
+		d.o.cancels.cancel(now, m)
 		return m.cancelledBy
 	}
-	d.o.lapse(now, m)
+	d.o.timetable.lapse(now, m)
 	return m.lapse.Key
 }
 
 // CancelSettled is Cancel for a letter that has an outcome. It changes nothing unless that has to wait for a copy.
 func (d Door) CancelSettled(now time.Duration, m *Letter) {
-	if d.o.seemsPending(m) {
-		d.o.cancelSettled(now, m)
+	if d.o.cancels.seemsPending(m) {
+		d.o.cancels.cancelSettled(now, m)
 	}
 }
 
@@ -249,17 +249,19 @@ func (d Door) CancelSettled(now time.Duration, m *Letter) {
 func (d Door) Await(record mark.Mark, done func(error)) { d.o.calls.Await(d.o.log, record, done) }
 
 // AwaitCancel is Await for a record that has cancelled letters. It also waits until those show as failed.
-func (d Door) AwaitCancel(record mark.Mark, done func(error)) { d.o.awaitCancel(record, done) }
+func (d Door) AwaitCancel(record mark.Mark, done func(error)) { d.o.cancels.await(record, done) }
 
 // State is what a client is told of a letter.
-func (d Door) State(now time.Duration, m *Letter) (mail.Outcome, error) { return d.o.state(now, m) }
+func (d Door) State(now time.Duration, m *Letter) (mail.Outcome, error) {
+	return d.o.reporter.state(now, m)
+}
 
 // Shown reports whether a letter has an outcome that clients may see.
-func (d Door) Shown(m *Letter) bool { return d.o.shown(m) }
+func (d Door) Shown(m *Letter) bool { return d.o.settlement.shown(m) }
 
 // Overdue fails if a deadline has passed so that no state can be shown until that is stored.
 func (d Door) Overdue(now, due time.Duration) error {
-	if d.o.late(now, due) {
+	if d.o.reporter.late(now, due) {
 		return errLapseUnstored
 	}
 	return nil
@@ -267,11 +269,11 @@ func (d Door) Overdue(now, due time.Duration) error {
 
 // Disown writes down that one of the Author's own ids was cancelled while it had no record. It gives done that answer.
 func (d Door) Disown(now time.Duration, id string, answer error, done func(error)) {
-	d.o.cancelLost(now, d.o.lostAuthorID(id), answer, done)
+	d.o.disowned.cancelLost(now, d.o.disowned.authorID(id), answer, done)
 }
 
 // Disowned returns the mark of that record, or none.
-func (d Door) Disowned(id string) mark.Mark { return d.o.disowned.at[d.o.lostAuthorID(id)] }
+func (d Door) Disowned(id string) mark.Mark { return d.o.disowned.at[d.o.disowned.authorID(id)] }
 
 // A Letter is one that an Author has written or found.
 type Letter = message

@@ -12,27 +12,27 @@ import (
 // Two kinds need only the node's own disk if no friend can write. A letter to the node itself has no record but its outcome, so it
 // can never be pending. And an abandoned letter stays unconfirmed, which is not final.
 
-func (o *Outbox) mayShow(to *destination, verdict letter.Verdict, key mark.Mark) bool {
-	if to.name == o.name || plain(verdict) == abandoned {
-		return o.log.Reached(maillog.Confirmed, key)
+func (s *settlement) mayShow(to *destination, verdict letter.Verdict, key mark.Mark) bool {
+	if to.name == s.o.name || plain(verdict) == abandoned {
+		return s.log.Reached(maillog.Confirmed, key)
 	}
-	return o.log.Reached(maillog.Kept, key) && !o.withholding.covers(key)
+	return s.log.Reached(maillog.Kept, key) && !s.o.withholding.covers(key)
 }
 
 // shown reports whether a letter has an outcome that clients may see.
-func (o *Outbox) shown(m *message) bool {
-	return m.hasOutcome() && o.mayShow(m.to, m.verdict, m.final.Key)
+func (s *settlement) shown(m *message) bool {
+	return m.hasOutcome() && s.mayShow(m.to, m.verdict, m.final.Key)
 }
 
 // rowShown is shown for a row of the ledger.
-func (o *Outbox) rowShown(i int) bool {
-	return o.mayShow(o.ledger.to(i), o.ledger.finals.Shared(i).verdict, o.ledger.finals.Key(i))
+func (s *settlement) rowShown(i int) bool {
+	return s.mayShow(s.o.ledger.to(i), s.o.ledger.finals.Shared(i).verdict, s.o.ledger.finals.Key(i))
 }
 
 // deferVerdict reports whether a verdict is left with the destination while no friend can store anything. Written down, it could
 // not be shown either, and it would hold up the list of outcomes. The destination keeps all later verdicts meanwhile, and that
 // must not hold up mail.
-func (o *Outbox) deferVerdict(m *message, report letter.Report) bool {
+func (s *settlement) deferVerdict(m *message, report letter.Report) bool {
 	final := report.Verdict == letter.Taken || report.Verdict == letter.Refused || report.Verdict == letter.Stopped && report.Alone
-	return final && o.log.Copier.Stranded() && !m.to.queue.holdsUpMail(m)
+	return final && s.log.Copier.Stranded() && !m.to.queue.holdsUpMail(m)
 }

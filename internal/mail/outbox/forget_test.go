@@ -29,7 +29,7 @@ func (s *script) deliverKeys(from, to int) int {
 func TestAKeyIsKeptForItsLifeWhateverFollowsIt(t *testing.T) {
 	s := newScript(t)
 	s.Own.Size = 1 << 20
-	room := s.Log.Memory() + s.o.mostSpent()
+	room := s.Log.Memory() + s.o.limits.mostSpent()
 	if got := s.deliverKeys(0, 2*room); got != room {
 		t.Fatalf("%d keys were accepted, with room for %d", got, room)
 	}

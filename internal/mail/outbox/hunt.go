@@ -221,7 +221,7 @@ func (h *hunt) handOut(now time.Duration, members []identity.Name) {
 // hand writes a letter again, for a member. The record that it had is then an earlier twin.
 func (h *hunt) hand(now time.Duration, m *message, body []byte, to identity.Name) {
 	o, was := h.o, m.number
-	o.places[m] = m.place()
+	o.lineup.places[m] = m.place()
 	o.dequeue(now, m)
 	m.to, m.trailer = o.destination(to), m.trailer.WithRole(h.role)
 	m.number, m.size, m.era = none, len(body)+len(m.trailer), o.earliestEra(m.to)

@@ -12,13 +12,6 @@ import (
 
 // This file is about records that turned up only after a later term had begun.
 
-// passedUnsent is for a letter that its destination has no verdict on, and will never take. It reports whether that is
-// because later ones went while it was missing or aside, or because a lost term had higher numbers than this boot gave it.
-func (o *Outbox) passedUnsent(m *message) bool {
-	keptIn, _ := o.log.Past.Late(m.number)
-	return (keptIn != 0 || m.standing == aside || m.asksFirst && m.refusal.None() && o.log.Fresh(m.number)) && !m.left
-}
-
 // raiseNumbers is for a destination whose last is of a lost term, and above letters that this boot has accepted. Those were
 // offered after all that it has taken. So they get new numbers in the same order, if none of them can have left.
 func (q *queue) raiseNumbers(now time.Duration, last mark.Mark) {
@@ -28,7 +21,7 @@ func (q *queue) raiseNumbers(now time.Duration, last mark.Mark) {
 	}
 	var letters []*message
 	size := 0
-	for _, m := range o.unsettled {
+	for _, m := range o.lineup.unsettled {
 		if m.to != q.to || m.unsettled == nil || !o.log.Fresh(m.number) || !m.pending() && !m.bound {
 			continue
 		}
@@ -55,13 +48,14 @@ func (q *queue) raiseNumbers(now time.Duration, last mark.Mark) {
 }
 
 // dropMoved follows a replay. It drops the first record of each letter that raiseNumbers gave a tag. Others are twins.
-func (o *Outbox) dropMoved() {
+func (ld *loader) dropMoved() {
+	o := ld.o
 	drop := func(number mark.Mark, tag letter.Tag) {
 		if first, moved := tag.FirstNumber(number); moved {
-			delete(o.byNumber, first)
+			delete(o.catalog.byNumber, first)
 		}
 	}
-	for number, m := range o.byNumber {
+	for number, m := range o.catalog.byNumber {
 		drop(number, m.tag)
 	}
 	for i := range o.ledger.finals.Len() {
@@ -70,15 +64,15 @@ func (o *Outbox) dropMoved() {
 }
 
 // cancelUnplaced keeps the order too. A letter that turned up late may have been offered after one with a higher number.
-func (o *Outbox) cancelUnplaced(now time.Duration, all []*message) {
+func (ld *loader) cancelUnplaced(now time.Duration, all []*message) {
 	next := map[*destination]mark.Term{} // of the nearest later letter that may still arrive
 	for _, m := range slices.Backward(all) {
 		if m.forgotten || m.final != nil {
 			continue
 		}
-		keptIn, unplaced := o.log.Past.Late(m.number)
+		keptIn, unplaced := ld.log.Past.Late(m.number)
 		if later := next[m.to]; unplaced && m.number.Term < later && later < keptIn && m.pending() {
-			o.lapse(now, m)
+			ld.o.timetable.lapse(now, m)
 		} else if keptIn == 0 && m.pending() {
 			next[m.to] = m.number.Term
 		}

@@ -13,7 +13,7 @@ import (
 func (s *script) overtake() {
 	s.absent = true
 	s.offer(2, 1, time.Hour)
-	s.o.stand(s.Now, s.o.byNumber[s.numbers[1]], overtaken)
+	s.o.stand(s.Now, s.o.catalog.byNumber[s.numbers[1]], overtaken)
 	s.Wait(time.Second)
 	s.absent = false
 	s.restart()
@@ -85,7 +85,7 @@ func TestAnOutrunLetterGivesWayAtAFullDestinationOnceLaterOutcomesAreForgotten(t
 		s.head.Full = true
 		s.offer(1, 1, time.Hour)
 		s.Wait(time.Second)
-		if pending := s.o.byNumber[s.numbers[1]].pending(); pending == forgets {
+		if pending := s.o.catalog.byNumber[s.numbers[1]].pending(); pending == forgets {
 			t.Errorf("with %d letters behind it, pending is %t", len(s.numbers)-2, pending)
 		}
 	}
@@ -97,7 +97,7 @@ func TestAnOutrunLetterGivesWayBeforeLaterVerdictsCanFillASmallDisk(t *testing.T
 	s.overtake()
 	s.say(letter.Missing, 1)
 	s.say(letter.Taken, 2)
-	for s.o.byNumber[s.numbers[1]].pending() {
+	for s.o.catalog.byNumber[s.numbers[1]].pending() {
 		if len(s.numbers) > fit {
 			t.Fatalf("it is pending with %d letters behind it", fit)
 		}
@@ -113,7 +113,7 @@ func TestAnOutrunLetterWaitsForItsDeadlineThoughManyHaveFollowedToACrowdedDestin
 	s.say(letter.Missing, 1)
 	s.say(letter.Taken, 2)
 	s.head.Crowded = true
-	if s.deliverMany(); !s.o.byNumber[s.numbers[1]].pending() {
+	if s.deliverMany(); !s.o.catalog.byNumber[s.numbers[1]].pending() {
 		t.Error("it has failed")
 	}
 }

@@ -14,79 +14,71 @@ import (
 //
 // The destination cannot see that place, so the sender keeps it. Such a letter is cancelled if a later one of hers may have passed it.
 
+// A lineup has the letters in the order in which they were accepted, whatever their numbers are now.
+type lineup struct {
+	component
+	unsettled []*message             // by place; some may have been settled since
+	places    map[*message]mark.Mark // of those that have had another number
+}
+
 func (m *message) place() mark.Mark {
 	if q := m.to.queue; q != nil {
-		return q.o.placeOf(m)
+		return q.o.lineup.placeOf(m)
 	}
 	return m.number
 }
 
-// placeOf also takes a letter that has settled, while that is in [Outbox.unsettled].
-func (o *Outbox) placeOf(m *message) mark.Mark { return cmp.Or(o.places[m], m.number) }
+// placeOf also takes a letter that has settled, while that is in [lineup.unsettled].
+func (l *lineup) placeOf(m *message) mark.Mark { return cmp.Or(l.places[m], m.number) }
 
-func (o *Outbox) searchPlace(letters []*message, place mark.Mark) (int, bool) {
-	return slices.BinarySearchFunc(letters, place, func(m *message, place mark.Mark) int { return o.placeOf(m).Compare(place) })
+func (l *lineup) search(letters []*message, place mark.Mark) (int, bool) {
+	return slices.BinarySearchFunc(letters, place, func(m *message, place mark.Mark) int { return l.placeOf(m).Compare(place) })
 }
 
-// list adds a letter to the unsettled ones, unless it has its place among them.
-func (o *Outbox) list(m *message) {
-	i, found := len(o.unsettled), false
-	if i > 0 && !o.placeOf(o.unsettled[i-1]).Less(o.placeOf(m)) {
-		i, found = o.searchPlace(o.unsettled, o.placeOf(m))
+// add adds a letter to the unsettled ones, unless it has its place among them.
+func (l *lineup) add(m *message) {
+	i, found := len(l.unsettled), false
+	if i > 0 && !l.placeOf(l.unsettled[i-1]).Less(l.placeOf(m)) {
+		i, found = l.search(l.unsettled, l.placeOf(m))
 	}
-	if !found || o.unsettled[i] != m {
-		o.unsettled = slices.Insert(o.unsettled, i, m)
+	if !found || l.unsettled[i] != m {
+		l.unsettled = slices.Insert(l.unsettled, i, m)
 	}
 }
 
 // leaveSiding puts a letter in line.
-func (o *Outbox) leaveSiding(now time.Duration, m *message, body []byte) {
+func (l *lineup) leaveSiding(now time.Duration, m *message, body []byte) {
 	presumed, was := m.presumed, m.number
-	o.places[m] = m.place()
-	o.dequeue(now, m)
+	l.places[m] = m.place()
+	l.o.dequeue(now, m)
 	m.number, m.size, m.presumed = none, len(body)+len(m.trailer), presumed
-	o.number(now, m, body, nil)
-	o.repeatPurge(now, was, body)
+	l.o.number(now, m, body, nil)
+	l.o.repeatPurge(now, was, body)
 }
 
 // leaveToLapse comes just before a lapse. The destination then refuses the letter by its key, which no loss here undoes.
-func (o *Outbox) leaveToLapse(now time.Duration, m *message) {
-	if m.isAside() && o.log.Room(maillog.Small, len(m.trailer)) {
+func (l *lineup) leaveToLapse(now time.Duration, m *message) {
+	if m.isAside() && l.log.Room(maillog.Small, len(m.trailer)) {
 		m.bodiless = true // for its record
-		o.leaveSiding(now, m, nil)
+		l.leaveSiding(now, m, nil)
 		m.bodiless = false
-		o.log.Join()
+		l.log.Join()
 	}
 }
 
 // leaveToCancel is like leaveToLapse. The body stays, as the lapse comes later.
-func (o *Outbox) leaveToCancel(now time.Duration, m *message) {
-	if !m.isAside() || !o.log.Room(maillog.Ordinary, m.cost) {
+func (l *lineup) leaveToCancel(now time.Duration, m *message) {
+	if !m.isAside() || !l.log.Room(maillog.Ordinary, m.cost) {
 		return
 	}
-	if body := o.body(m); len(body)+len(m.trailer) == m.size {
-		o.leaveSiding(now, m, body)
-		o.log.Join()
+	if body := l.o.body(m); len(body)+len(m.trailer) == m.size {
+		l.leaveSiding(now, m, body)
+		l.log.Join()
 	}
 }
 
-// cancelDisplaced follows a replay. It is for a log that may lack, or has lacked, more than its last records.
-func (o *Outbox) cancelDisplaced(now time.Duration, all []*message) {
-	for _, m := range all {
-		switch {
-		case !m.pending() || m.bodiless:
-		case !m.isAside():
-			for s := m.to.queue.yard.of(m.person()); s != nil && s.first != nil && s.first.place().Less(m.place()); {
-				o.lapse(now, s.first)
-			}
-		case o.placeInDoubt(m):
-			o.lapse(now, m)
-		}
-	}
-}
-
-func (o *Outbox) placeInDoubt(m *message) bool {
-	return o.log.Past.Spliced(m.number.Term) || o.log.Past.HasHoleAfter(m.number)
+func (l *lineup) placeInDoubt(m *message) bool {
+	return l.log.Past.Spliced(m.number.Term) || l.log.Past.HasHoleAfter(m.number)
 }
 
 // cancelPassed is for a destination with a new last. If the log has lost that, it may be a later letter of anybody's.
@@ -95,9 +87,9 @@ func (q *queue) cancelPassed(now time.Duration) {
 	if !o.log.Past.Unseen(last) {
 		return
 	}
-	for _, m := range o.unsettled {
+	for _, m := range o.lineup.unsettled {
 		if m.to == q.to && m.pending() && (m.isAside() || m.place() != m.number) && m.place().Less(last) && !o.log.Fresh(m.place()) {
-			o.lapse(now, m)
+			o.timetable.lapse(now, m)
 			q.shunt(m.lapse.Key)
 		}
 	}

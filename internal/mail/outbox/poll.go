@@ -144,7 +144,7 @@ func (p *poll) conclude(now time.Duration, o *Outbox, someRevoked bool) bool {
 	case taker >= 0:
 		p.settle(now, o, letter.Taken, p.ballots[taker].bar.message.to)
 	case !p.failed && some(ballot.ended): // it repeats a message that had failed
-		o.lapse(now, m)
+		o.timetable.lapse(now, m)
 	case some(func(b ballot) bool { return !b.complete(p.failed) }):
 		return false
 	case some(func(b ballot) bool { return b.answer == mayHaveHad || b.end.verdict == letter.Unknown }), m.left && someRevoked:
@@ -160,12 +160,12 @@ func (p *poll) conclude(now time.Duration, o *Outbox, someRevoked bool) bool {
 // settle files the letter under the name that its outcome is to have.
 func (p *poll) settle(now time.Duration, o *Outbox, verdict letter.Verdict, under *destination) {
 	m := p.letter
-	o.finish(now, m, verdict)
+	o.settlement.finish(now, m, verdict)
 	m.to.letters = slices.DeleteFunc(m.to.letters, func(number mark.Mark) bool { return number == m.number })
 	m.to.messages--
 	m.to = under
 	m.to.messages++
-	o.insure(now, m)
+	o.settlement.insure(now, m)
 }
 
 // askPromptly sends a query that a client is waiting for.

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"fmt"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -11,15 +10,6 @@ import (
 // getsPostmark reports whether an offer is for a person at another node.
 func (o *Outbox) getsPostmark(offer *mail.Offer) bool {
 	return offer.Person != "" && offer.Person != mail.Porter && offer.To != o.name
-}
-
-// tagOf makes up a key for such an offer, or one to a role, if it has none. So its id outlasts a new number: see siding.go and hunt.go.
-func (o *Outbox) tagOf(now time.Duration, offer *mail.Offer) letter.Tag {
-	if offer.IdempotencyKey != "" || !o.getsPostmark(offer) && !o.roles.isRole(offer.To) {
-		return o.tagger.Tag(offer)
-	}
-	o.madeKeys++
-	return o.tagger.Tag(&mail.Offer{IdempotencyKey: fmt.Sprint(o.log.Boot(), now, o.madeKeys), Author: offer.Author})
 }
 
 func (o *Outbox) newTrailer(offer *mail.Offer) letter.Trailer {

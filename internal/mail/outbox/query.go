@@ -63,7 +63,7 @@ func (d Door) Withdraw(query *Query) {
 // hearQuery takes a report that is on no letter.
 func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Answer) {
 	i := slices.IndexFunc(q.queries, func(query *Query) bool { return query.Number == report.Number })
-	if i < 0 || q.to.era.Generation() > a.Era.Generation() || q.o.mayBeOutdated(now, q.queries[i].message, a) {
+	if i < 0 || q.to.era.Generation() > a.Era.Generation() || q.o.doubts.mayBeOutdated(now, q.queries[i].message, a) {
 		return
 	}
 	query := q.queries[i]
@@ -79,9 +79,6 @@ func (q *queue) hearQuery(now time.Duration, report letter.Report, a *letter.Ans
 		q.o.ask(now, query.message)
 	case letter.Missing, letter.Forgotten, letter.Stopped: // a sweep asks again
 	default:
-		query.Heard(now, report.Verdict == letter.Refused && (!q.o.mayHaveGone(query.Owed) || a.Era == query.Era))
+		query.Heard(now, report.Verdict == letter.Refused && (!q.o.doubts.mayHaveGone(query.Owed) || a.Era == query.Era))
 	}
 }
-
-// mayHaveGone reports whether a letter that is owed counts as having left, since a disk may have taken all its records.
-func (o *Outbox) mayHaveGone(owed Owed) bool { return owed.Since.Term < o.log.Past.Blind() }

@@ -36,7 +36,7 @@ func FuzzRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
 		o, record := New(Config{Self: self}, newScript(t).Log), maillog.Record{Mark: number, Data: append([]byte{kind}, rest...)}
 		o.Replay(record)
-		carried, r := o.Carry(record), wire.NewReader(rest)
+		carried, r := o.trimmer.Carry(record), wire.NewReader(rest)
 		if l := readLetter(r); kind == kindLetter && r.Close() == nil && !l.bodiless { // Open gives such a one its lapse
 			if l.noted != 0 { // it needs no body any more
 				l.body, l.trailer = nil, ""

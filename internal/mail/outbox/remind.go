@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/maillog"
-	"harborline.example/voltmesh/internal/wire"
 )
 
 // An Author can write a lost letter again, but not in its old place. So if damage took such a letter and spared a later one
@@ -39,24 +38,4 @@ func (q *queue) remind(now time.Duration, home maillog.Home) {
 
 func (m *message) encodeReminder() []byte {
 	return append(encodeNote(kindReminder, m.number), m.encodeLetter(nil)[1:]...)
-}
-
-// replayReminder has it stand in for a letter whose own record has not come. That may still follow, if it was carried forward.
-func (o *Outbox) replayReminder(record maillog.Record, m *message, r *wire.Reader) {
-	if m.to == nil || m.standIn == record.Mark {
-		reminder := record.Mark
-		record.Mark = m.number
-		o.replayLetter(record, readLetter(r))
-		m.standIn = reminder
-	}
-}
-
-func (o *Outbox) carryReminder(record maillog.Record, r *wire.Reader) []byte {
-	_, number := readNote(r, record.Mark)
-	m := o.byNumber[number]
-	if m == nil || m.hasOutcome() || m.standIn != record.Mark {
-		return nil
-	}
-	m.moveTo(record.Home)
-	return m.encodeReminder()
 }

@@ -108,7 +108,7 @@ func (s *switchboard) route(offer *mail.Offer) (address, posting) {
 	switch {
 	case !s.isRole(offer.To):
 		return address{to: offer.To}, free
-	case !s.o.isNew(offer) && (s.o.mayLackKeys() || s.o.log.HalfOpen()):
+	case !s.o.isNew(offer) && (s.o.catalog.mayLackKeys() || s.o.log.HalfOpen()):
 		return address{offer.To, offer.To}, astray
 	}
 	return address{offer.To, s.hunt(offer.To).firstStop()}, free
@@ -170,7 +170,7 @@ func (s *switchboard) inDoubt(m *message, terms []mark.Term) bool {
 		return false
 	}
 	forked := func(f past.Fork) bool { return term <= f.Start().Term }
-	if keptIn, _ := o.log.Past.Late(m.number); keptIn != 0 || o.mayHaveLeft(m) || slices.ContainsFunc(o.log.Past.Forks(), forked) {
+	if keptIn, _ := o.log.Past.Late(m.number); keptIn != 0 || o.doubts.mayHaveLeft(m) || slices.ContainsFunc(o.log.Past.Forks(), forked) {
 		return true
 	}
 	hidden := func(in mark.Term) bool { return o.history.hid(term, in) }
@@ -199,18 +199,18 @@ func (s *switchboard) adopt(now time.Duration, q *queue) {
 		return
 	}
 	q.adopted = true
-	for _, m := range slices.Clone(o.unsettled) {
+	for _, m := range slices.Clone(o.lineup.unsettled) {
 		if m.to != q.to || m.role != "" || m.unsettled == nil || m.final != nil {
 			continue
 		}
-		if m.role = q.to.name; o.mayLackKeys() {
+		if m.role = q.to.name; o.catalog.mayLackKeys() {
 			m.posting = astray
 		}
 		switch {
 		case !m.tag.Keyed():
-			o.settle(now, m, letter.Refused)
+			o.settlement.settle(now, m, letter.Refused)
 		case m.pending() && (m.shared != 0 || m.trailer.Personal() || o.carrier.Stage(m) != Plain || m.standing != inPlace || s.inDoubt(m, nil)):
-			o.lapse(now, m)
+			o.timetable.lapse(now, m)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (o *Outbox) tellScribe(now time.Duration, m *message) {
 	if o.Scribe == nil || m.unsettled == nil || m.due == 0 {
 		return
 	}
-	w, author := o.describe(now, m, o.outcome(m, finals)), mail.OwnTray
+	w, author := o.describe(now, m, o.reporter.outcome(m, finals)), mail.OwnTray
 	if m.trailer.Fields().FromPerson != "" {
 		author = m.tag.Author()
 	}
@@ -33,7 +33,7 @@ func (o *Outbox) tellScribe(now time.Duration, m *message) {
 // tellScribeOfOwn is for a letter to the node itself.
 func (o *Outbox) tellScribeOfOwn(now, age time.Duration, accuracy wire.Accuracy, m *message, offer *mail.Offer) {
 	if o.Scribe != nil {
-		w := mail.Waiting{Outcome: o.outcome(m, finals), Age: age, AgeIs: accuracy, Number: m.number.Entry(), Person: offer.Person, Urgent: offer.Urgent}
+		w := mail.Waiting{Outcome: o.reporter.outcome(m, finals), Age: age, AgeIs: accuracy, Number: m.number.Entry(), Person: offer.Person, Urgent: offer.Urgent}
 		o.Scribe.Settled(now, offer.Author, &w)
 	}
 }

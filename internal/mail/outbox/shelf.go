@@ -86,11 +86,11 @@ func (s *shelf) verdictFor(now time.Duration, m *message) letter.Verdict {
 	switch o := s.o; {
 	case m.shared != 0 || m.role == m.to.name || !m.receipt.None() || m.standing != inPlace || o.Origins[m.tag] != nil || m.fingerprint != nil || o.carrier.Stage(m) == Carried:
 		return abandoned
-	case m.tag.Keyed() && o.mayLackKeys() || m.left && !o.orphan(now, m).Since.None():
+	case m.tag.Keyed() && o.catalog.mayLackKeys() || m.left && !o.doubts.orphan(now, m).Since.None():
 		return shelvedLeft
 	case m.left:
 		return shelvedInEra
-	case o.passedUnsent(m):
+	case o.doubts.passedUnsent(m):
 		return shelvedUnseen
 	}
 	return shelvedUnsent
@@ -232,8 +232,8 @@ func (s *shelf) settle(now time.Duration, row int, verdict letter.Verdict) *mess
 	m.verdict = abandoned
 	if o.ledger.putFinal(row, m); verdict != abandoned { // that row stays, and the new one hides it
 		m.verdict, m.filed, m.unsettled = verdict, false, &unsettled{}
-		o.index(m)
-		o.writeFinal(now, m, named)
+		o.catalog.add(m)
+		o.settlement.writeFinal(now, m, named)
 	}
 	return m
 }

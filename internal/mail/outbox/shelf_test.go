@@ -18,8 +18,8 @@ func (s *script) shelveAll() {
 	s.o.Memory = 1
 	s.o.Advance(s.Now)
 	s.Wait(2 * linger)
-	if s.o.Memory, s.requests = 0, nil; s.o.waiting() != 0 || s.o.queued != 0 {
-		s.Fatalf("%d letters and %d queues are still in memory", s.o.waiting(), s.o.queued)
+	if s.o.Memory, s.requests = 0, nil; s.o.timetable.waiting() != 0 || s.o.queued != 0 {
+		s.Fatalf("%d letters and %d queues are still in memory", s.o.timetable.waiting(), s.o.queued)
 	}
 }
 
@@ -169,7 +169,7 @@ func TestAShelvedLetterThatWasStoppedSettles(t *testing.T) {
 func TestANameKeepsItsVerdictsForShelvedLetters(t *testing.T) {
 	s := newScript(t)
 	s.offer(1, 1, time.Second)
-	number := s.o.unsettled[0].number
+	number := s.o.lineup.unsettled[0].number
 	s.shelveAll()
 	s.offer(1, 1, time.Hour)
 	far := s.o.ledger.to(0)
@@ -202,7 +202,7 @@ func TestALetterWithARefusalIsShelvedLast(t *testing.T) {
 	s.say(letter.Stopped, 1)
 	s.Wait(time.Second)
 	for range 2 {
-		if s.o.overdue.Pop().stopped || !s.o.overdue.Pop().stopped {
+		if s.o.timetable.overdue.Pop().stopped || !s.o.timetable.overdue.Pop().stopped {
 			t.Error("it is the first")
 		}
 		s.restart()

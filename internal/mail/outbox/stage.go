@@ -24,13 +24,19 @@ type stagedOffer struct {
 	stage *copies.Stage // nil if it only waits its turn
 }
 
-// repeatsStaged takes an offer that has the key of a staged one.
-func (o *Outbox) repeatsStaged(tag letter.Tag, done func(mail.Accepted, error)) bool {
-	i := slices.IndexFunc(o.staged, func(s *stagedOffer) bool { return tag.Keyed() && s.tag.Key() == tag.Key() })
+// staging has those offers, in their order.
+type staging struct {
+	component
+	offers []*stagedOffer
+}
+
+// repeats takes an offer that has the key of a staged one.
+func (st *staging) repeats(tag letter.Tag, done func(mail.Accepted, error)) bool {
+	i := slices.IndexFunc(st.offers, func(s *stagedOffer) bool { return tag.Keyed() && s.tag.Key() == tag.Key() })
 	if i < 0 {
 		return false
 	}
-	if s, first := o.staged[i], o.staged[i].done; s.tag == tag {
+	if s, first := st.offers[i], st.offers[i].done; s.tag == tag {
 		s.done = func(a mail.Accepted, err error) { first(a, err); done(a, err) }
 	} else {
 		done(mail.Accepted{}, mail.ErrKeyReused)
@@ -39,19 +45,20 @@ func (o *Outbox) repeatsStaged(tag letter.Tag, done func(mail.Accepted, error)) 
 }
 
 // stage takes an admitted offer that must wait.
-func (o *Outbox) stage(now time.Duration, h *heldOffer, tag letter.Tag) bool {
+func (st *staging) stage(now time.Duration, h *heldOffer, tag letter.Tag) bool {
+	o := st.o
 	to := h.offer.To
-	if to == o.name || len(o.staged) >= mostStaged {
-		o.writeStagedTo(now, to)
+	if to == o.name || len(st.offers) >= mostStaged {
+		st.writeTo(now, to)
 		return false
 	}
 	var stage *copies.Stage
-	if o.log.Copier.Forecast(now, len(h.offer.Body)).Staged {
-		stage = o.log.Copier.StageLetter(to, h.offer.Body, letter.PieceSize)
-	} else if !o.stages(to) {
+	if st.log.Copier.Forecast(now, len(h.offer.Body)).Staged {
+		stage = st.log.Copier.StageLetter(to, h.offer.Body, letter.PieceSize)
+	} else if !st.has(to) {
 		return false
 	}
-	o.staged = append(o.staged, &stagedOffer{*h, tag, stage})
+	st.offers = append(st.offers, &stagedOffer{*h, tag, stage})
 	q := o.queue(o.destination(to))
 	o.Office.Locate(now, to)
 	q.path.Add(now, h.offer.Size())
@@ -60,19 +67,19 @@ func (o *Outbox) stage(now time.Duration, h *heldOffer, tag letter.Tag) bool {
 	return true
 }
 
-func (o *Outbox) stages(to identity.Name) bool {
-	return slices.ContainsFunc(o.staged, func(s *stagedOffer) bool { return s.offer.To == to })
+func (st *staging) has(to identity.Name) bool {
+	return slices.ContainsFunc(st.offers, func(s *stagedOffer) bool { return s.offer.To == to })
 }
 
-// advanceStaged writes the offers that need wait no longer, and returns the next of their deadlines.
-func (o *Outbox) advanceStaged(now time.Duration) (next time.Duration) {
-	o.writeStaged(now, func(s *stagedOffer) bool {
-		return s.stage == nil || o.log.Copier.Staged(s.stage) || o.log.Failing()
+// advance writes the offers that need wait no longer, and returns the next of their deadlines.
+func (st *staging) advance(now time.Duration) (next time.Duration) {
+	st.write(now, func(s *stagedOffer) bool {
+		return s.stage == nil || st.log.Copier.Staged(s.stage) || st.log.Failing()
 	})
 	next = wire.Never
-	for _, s := range slices.Clone(o.staged) {
+	for _, s := range slices.Clone(st.offers) {
 		if due := s.offeredAt + s.offer.Deadline; due <= now {
-			o.writeStagedTo(now, s.offer.To)
+			st.writeTo(now, s.offer.To)
 		} else {
 			next = min(next, due)
 		}
@@ -80,57 +87,48 @@ func (o *Outbox) advanceStaged(now time.Duration) (next time.Duration) {
 	return next
 }
 
-func (o *Outbox) writeStagedTo(now time.Duration, to identity.Name) {
-	o.writeStaged(now, func(s *stagedOffer) bool { return s.offer.To == to })
+func (st *staging) writeTo(now time.Duration, to identity.Name) {
+	st.write(now, func(s *stagedOffer) bool { return s.offer.To == to })
 }
 
-// writeStaged writes such offers, if none for the same name is before them.
-func (o *Outbox) writeStaged(now time.Duration, such func(*stagedOffer) bool) {
-	for i := 0; i < len(o.staged); i++ {
-		s := o.staged[i]
-		if !such(s) || slices.ContainsFunc(o.staged[:i], func(before *stagedOffer) bool { return before.offer.To == s.offer.To }) {
+// write writes such offers, if none for the same name is before them.
+func (st *staging) write(now time.Duration, such func(*stagedOffer) bool) {
+	for i := 0; i < len(st.offers); i++ {
+		s := st.offers[i]
+		if !such(s) || slices.ContainsFunc(st.offers[:i], func(before *stagedOffer) bool { return before.offer.To == s.offer.To }) {
 			continue
 		}
-		o.staged, i = slices.Delete(o.staged, i, i+1), -1 // an answer may bring further calls
-		q := o.queueOf(s.offer.To)
+		st.offers, i = slices.Delete(st.offers, i, i+1), -1 // an answer may bring further calls
+		q := st.o.queueOf(s.offer.To)
 		q.path.Remove(s.offer.Size(), false)
-		o.queues.Hasten(q, now)
-		m, err := o.repeated(now, s.tag, &s.offer)
-		if m == nil && err == nil && !o.log.Room(needOf(s.offer.Urgent), s.offer.Size()) {
+		st.o.queues.Hasten(q, now)
+		m, err := st.o.intake.repeated(now, s.tag, &s.offer)
+		if m == nil && err == nil && !st.log.Room(needOf(s.offer.Urgent), s.offer.Size()) {
 			err = mail.ErrDiskFull
 		}
 		if m == nil && err == nil {
-			m, err = o.writeAlong(now, &s.heldOffer, s.tag, s.stage)
+			m, err = st.o.intake.writeAlong(now, &s.heldOffer, s.tag, s.stage)
 		} else {
-			o.log.Copier.Unstage(s.stage)
+			st.log.Copier.Unstage(s.stage)
 		}
-		o.answerOffer(now, &s.heldOffer, m, err)
+		st.o.intake.answer(now, &s.heldOffer, m, err)
 	}
 }
 
-// stagedBytes are those that the log has yet to get.
-func (o *Outbox) stagedBytes() (bytes int) {
-	for _, s := range o.staged {
+// bytes are those that the log has yet to get.
+func (st *staging) bytes() (bytes int) {
+	for _, s := range st.offers {
 		bytes += s.offer.Size()
 	}
 	return bytes
 }
 
-// admitToStage refuses a body that would wait too long for the others to reach the node's friends.
-func (o *Outbox) admitToStage(now time.Duration, offer *mail.Offer) error {
-	f := o.log.Copier.Forecast(now, len(offer.Body))
-	if !f.Sure || f.Wait < flow.Patience || offer.To == o.name {
-		return nil
-	}
-	return &mail.Busy{Cause: errBacklog.Cause, RetryAfter: min(time.Minute, (f.Wait - flow.Patience + time.Second).Truncate(time.Second))}
-}
-
-// refuseStaged is for an Outbox that is closing.
-func (o *Outbox) refuseStaged() {
-	staged := o.staged
-	o.staged = nil
+// refuseAll is for an Outbox that is closing.
+func (st *staging) refuseAll() {
+	staged := st.offers
+	st.offers = nil
 	for _, s := range staged {
-		o.log.Copier.Unstage(s.stage)
+		st.log.Copier.Unstage(s.stage)
 		s.done(mail.Accepted{}, errBacklog)
 	}
 }

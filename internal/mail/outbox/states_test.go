@@ -116,7 +116,7 @@ func TestNotedAndWithheldVerdictsOutlastTrimsAndARestart(t *testing.T) {
 	s.offer(10, 20_000, time.Second) // their bodies are soon waste
 	head := s.Log.Head()
 	s.Own.SetFree(0)
-	if s.Wait(time.Minute); !head.Less(s.o.noted[0].home.Batch.Key()) {
+	if s.Wait(time.Minute); !head.Less(s.o.settlement.noted[0].home.Batch.Key()) {
 		t.Fatal("no trim")
 	}
 	s.Own.SetFree(1 << 30)

@@ -47,7 +47,7 @@ func TestALetterAsksFirstIfItsLookUpFailsOrShowsAnotherEra(t *testing.T) {
 		s.o.Reachable(s.Now, "far", true)
 		s.Wait(time.Millisecond)
 		s.sent("")
-		if s.restart(); s.o.unsettled[0].left {
+		if s.restart(); s.o.lineup.unsettled[0].left {
 			t.Errorf("after a look-up of %v it counts as having left", lookUp)
 		}
 	}

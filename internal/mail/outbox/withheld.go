@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -20,6 +19,7 @@ import (
 
 // withholding is the state of those notes. Its marks are keys of outcomes.
 type withholding struct {
+	component
 	from, to mark.Mark // the outcomes that await a release; none if to is below from
 	seen     mark.Mark // the latest that has been considered
 
@@ -48,45 +48,44 @@ func (m *message) encodeWithheld() []byte {
 }
 
 // withhold follows confirm, so the first of the settling letters cannot be shown.
-func (o *Outbox) withhold(now time.Duration) {
-	w := &o.withholding
-	if len(o.settling) == 0 || o.log.Reached(maillog.Kept, o.settling[0].final.Key) {
+func (w *withholding) withhold(now time.Duration) {
+	o := w.o
+	if len(o.settlement.settling) == 0 || w.log.Reached(maillog.Kept, o.settlement.settling[0].final.Key) {
 		return
 	}
-	i, _ := slices.BinarySearchFunc(o.settling, w.seen.Next(), func(m *message, key mark.Mark) int { return m.final.Key.Compare(key) })
-	for _, m := range o.settling[i:] {
-		if !o.log.Reached(maillog.Confirmed, m.final.Key) || !o.log.Room(maillog.Small, 0) {
+	i, _ := slices.BinarySearchFunc(o.settlement.settling, w.seen.Next(), func(m *message, key mark.Mark) int { return m.final.Key.Compare(key) })
+	for _, m := range o.settlement.settling[i:] {
+		if !w.log.Reached(maillog.Confirmed, m.final.Key) || !w.log.Room(maillog.Small, 0) {
 			return
 		}
 		switch w.seen = m.final.Key; {
 		case o.isOwn(m) && m.lapse == nil:
-			m.lapse = newEvent(o.log.Append(now, encodeNote(kindLapse, m.number)))
+			m.lapse = newEvent(w.log.Append(now, encodeNote(kindLapse, m.number)))
 			o.ledger.putLapse(-1, m.number, m.lapse)
-		case m.unsettled != nil && !m.withheld && !m.recalled && !o.shown(m) && !o.unsure(m):
-			record := o.log.Append(now, m.encodeWithheld())
+		case m.unsettled != nil && !m.withheld && !m.recalled && !o.settlement.shown(m) && !o.reporter.unsure(m):
+			record := w.log.Append(now, m.encodeWithheld())
 			m.withheld, m.cost, o.live = true, cost(record.Data), o.live+cost(record.Data)
 			w.add(m.final.Key)
 		}
 	}
 }
 
-// releaseWithheld lets the outcomes be shown that have got their copies.
-func (o *Outbox) releaseWithheld(now time.Duration) {
-	w := &o.withholding
-	if !w.releasedBy.None() && o.log.Reached(maillog.Durable, w.releasedBy) {
+// release lets the outcomes be shown that have got their copies.
+func (w *withholding) release(now time.Duration) {
+	if !w.releasedBy.None() && w.log.Reached(maillog.Durable, w.releasedBy) {
 		w.from, w.releasedBy = w.releasing.Next(), none
 	}
 	if !w.releasedBy.None() || w.to.None() || w.to.Less(w.from) {
 		return
 	}
-	for _, m := range o.settling {
-		if !o.log.Reached(maillog.Kept, m.final.Key) {
+	for _, m := range w.o.settlement.settling {
+		if !w.log.Reached(maillog.Kept, m.final.Key) {
 			break
 		}
 		w.releasing = m.final.Key
 	}
 	if !w.releasing.Less(w.from) {
-		w.releasedBy = o.log.Append(now, w.releasing.Append([]byte{kindReleased}, none)).Mark
+		w.releasedBy = w.log.Append(now, w.releasing.Append([]byte{kindReleased}, none)).Mark
 	}
 }
 
@@ -102,27 +101,27 @@ func (w *withholding) replay(record maillog.Record) {
 	w.replayed[number] = l
 }
 
-// restoreWithheld lets a letter wait as it did before the restart, unless its outcome may have been shown since.
-func (o *Outbox) restoreWithheld(m *message) {
-	w := &o.withholding
+// restore lets a letter wait as it did before the restart, unless its outcome may have been shown since.
+func (w *withholding) restore(m *message) {
+	o := w.o
 	l, noted := w.replayed[m.number]
 	if !noted || l.outcome != m.final.Key || !w.releasing.Less(l.outcome) {
 		return
 	}
 	if m.unsettled, m.withheld, o.live = &l.unsettled, true, o.live+l.cost; !l.place.None() {
-		o.places[m] = l.place
+		o.lineup.places[m] = l.place
 	}
 	w.add(l.outcome)
-	if o.list(m); m.lapse == nil {
-		o.deadlines.Set(m, m.due)
+	if o.lineup.add(m); m.lapse == nil {
+		o.timetable.deadlines.Set(m, m.due)
 	} else {
-		o.overdue.Set(m, m.rank())
+		o.timetable.overdue.Set(m, m.rank())
 	}
 }
 
-// carryWithheld drops a note that has been released. A release itself need not be carried, as a trim says how far the log is Safe.
-func (o *Outbox) carryWithheld(number mark.Mark) []byte {
-	if m := o.byNumber[number]; m != nil && m.withheld && o.withholding.releasing.Less(m.final.Key) {
+// carry drops a note that has been released. A release itself need not be carried, as a trim says how far the log is Safe.
+func (w *withholding) carry(number mark.Mark) []byte {
+	if m := w.o.catalog.byNumber[number]; m != nil && m.withheld && w.releasing.Less(m.final.Key) {
 		return m.encodeWithheld()
 	}
 	return nil
@@ -130,11 +129,3 @@ func (o *Outbox) carryWithheld(number mark.Mark) []byte {
 
 // isOwn reports whether a letter went straight to the node's own inbox. It cannot have lapsed.
 func (o *Outbox) isOwn(m *message) bool { return m.to.name == o.name && m.verdict == letter.Taken }
-
-// hasHadOwn reports whether a reader that comes to such a letter in one series has had it in the other.
-func (o *Outbox) hasHadOwn(m *message, series int, c *feed.Cursor, lapsed *feed.Names) bool {
-	if series == lapses {
-		return c[finals].Passed(o.log, &m.final.Item) || o.hasHadLapse(m, lapsed)
-	}
-	return m.lapse != nil && c[lapses].Passed(o.log, &m.lapse.Item) || !lapsed.Empty() && o.hasHadLapse(m, lapsed)
-}
