@@ -60,3 +60,9 @@ A third of the seeds now have the members take turns while the sender loses hist
 In 2,400 simulated seeds from 30,000, 142,055 letters were accepted, and 43,692 arrived at a later member than the first. 6,577 failed early after their sender's lost disk.
 That judge found nothing but for the limits, which it met 6 times after an image and 43 times after a loss at each end. It grants those by the faults alone, and does not read the disks.
 Four seeds broke a promise about other mail. Three gave too low an age, and in one an alert's cancelled name stayed unconfirmed, on a pair with no mail to the role. That one is not traced.
+
+## Dividing the outbox
+
+Roles would have added about 40 methods to `Outbox`, which had 248 even without them. Sixteen types now have the state and the methods of one job each, and 96 are left.
+A program that knew the types moved them, so it could be run again on others' changes. The traces of 48 to 200 seeds over eight aims were the same byte for byte, on three bases.
+Each type still reaches the others through the outbox, so the jobs are named but not sealed. `queue` still has over 100 methods. A letter's booleans got no named states: `left` does not imply `bound`, so that is no mechanical change.
