@@ -28,6 +28,15 @@ the way to that one landmark was full. Asking whichever of the nearest eight has
 
 A name that has just gone off is still listed, and held a place in the window through three timeouts. Only its first question counts now.
 
+| 40,000 names, asked from | Its links | Time |
+|---|---|---|
+| A clinic at the end of the coast | 82 Mbit/s | 16.9 s |
+| A clinic in the middle | 83 Mbit/s | 17.6 s |
+| A home | 5 Mbit/s | 39.2 s |
+| The first clinic, 20 s after a tenth of the nodes went off | 82 Mbit/s | 34.9 s, with 4,000 silent |
+
+These are one run each, from before that last change, with no mail and no cost for the processor. A weaker office takes longer: one with 3.75 Mbit/s managed 270 names a second with the first version.
+
 Mail does not notice. On a coast of 1,000 that was swept without a pause, p99 was 313 ms in calm weather with and without, and 338 ms against 345 ms in a storm (one seed). No name was called silent in that storm.
 
 ## Slow radios
@@ -48,7 +57,7 @@ An office that is itself behind such a radio first got 10 answers in 5 minutes, 
 
 ## Nodes of 0c78beb7
 
-They ignore the question. A trace would show that they are up, but collects the friend graph. A look-up sent to the node itself does not, and every release answers one. A new node echoes a flag in it, so lost answers do not make it look old.
+They ignore the question. A trace would show that they are up, but collects the friend graph. A look-up sent to the node itself does not, and every release answers one. At first a new node only echoed a flag of that look-up. In 3 of 1,000 seeds of `search --aim office`, the office's own mail had looked the same node up, and that answer passed for an old release's. Now a node flags all that it says of itself.
 
 ## Knowing that one is cut off
 

@@ -46,11 +46,15 @@ func TestAQuickSliceOfTheApplications(t *testing.T) {
 }
 
 func TestAQuickSliceOfTheOffice(t *testing.T) {
-	Seeds(1, quickSeeds/10, AtOffice, runtime.GOMAXPROCS(0), func(r Result) {
+	judge := func(r Result) {
 		if fails(r) {
 			t.Error(r)
 		}
-	})
+	}
+	Seeds(1, quickSeeds/10, AtOffice, runtime.GOMAXPROCS(0), judge)
+	for _, seed := range []uint64{1419, 1795, 1843} { // the answer to an ordinary look-up passed for that of an earlier release
+		judge(NewTrial(seed, AtOffice).Run())
+	}
 }
 
 // Mail that is late or waits is left to the tests of each aim, since the known issues have some of that.

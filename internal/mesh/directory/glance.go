@@ -13,17 +13,21 @@ import (
 const (
 	// glancing is a flag of a look-up. The answer has it too, unless that is from v0.6.
 	glancing = 128
+	// ownWord is a flag of each answer that a node gives about itself, whatever the question was. 0c78beb7 never sets it.
+	ownWord = 64
 
 	glancedAt   = 8   // landmarks of a group
 	glanceBytes = 500 // with its answer and their acknowledgements
 	glanceShare = 40  // of a slow way; the questions that follow have their own
 )
 
+func (v *view) ifItself(subject wire.ID) uint64 { return uint64(wire.Bit(subject == v.id, ownWord)) }
+
 // A Sight is the answer to a glance.
 type Sight struct {
 	Finding        // with a record only if it is genuine
 	Itself    bool // the node has answered, and no landmark for it
-	OfEarlier bool // whoever answered knows no glances
+	OfEarlier bool // and it runs 0c78beb7 or earlier
 	Congested bool
 }
 
@@ -98,7 +102,7 @@ func (d *Directory) sighted(now time.Duration, p *relay.Packet, m message) bool 
 	if d.Glancer == nil || m.number&ridden != 0 || !d.Glancer.Glancing(m.subject) {
 		return m.number&glancing != 0
 	}
-	s := Sight{Itself: p.From == m.subject, OfEarlier: m.number&glancing == 0, Congested: p.Congested}
+	s := Sight{Itself: p.From == m.subject, OfEarlier: p.From == m.subject && m.number&ownWord == 0, Congested: p.Congested}
 	s.Address, s.Absent = relay.Address{ID: m.subject, Anchors: m.anchors}, m.number&absence != 0
 	if record, ok := d.checkRecord(m.subject, m.body); ok {
 		s.Record = record

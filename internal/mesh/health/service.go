@@ -53,7 +53,7 @@ func (s *Service) Receive(now time.Duration, p *relay.Packet) {
 		s.hearQuestion(now, p, in)
 	case s.sweep == nil:
 	case p.Payload[0] == relay.HealthAnswer:
-		s.sweep.hearAnswer(p, in)
+		s.sweep.hearAnswer(now, p, in)
 	default:
 		if turn := relay.ReadTurn(in); in.Err() == nil {
 			s.sweep.hearTurn(now, turn)

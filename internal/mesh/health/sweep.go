@@ -208,8 +208,9 @@ func (w *sweep) miss(now time.Duration, e *entry) {
 	}
 }
 
-func (w *sweep) adapt(congested bool) {
-	if congested {
+// adapt also gives way if processors are short, as the office's own may be: each name costs it two public-key steps.
+func (w *sweep) adapt(now time.Duration, congested bool) {
+	if congested || w.directory.Busy(now) {
 		w.window = max(leastWindow, w.window-shrinkage)
 	} else if 2*w.flying >= int(w.window) {
 		w.window = min(mostWindow, w.window+growth)
@@ -226,8 +227,8 @@ func (w *sweep) Glancing(id wire.ID) bool {
 func (w *sweep) Sighted(now time.Duration, s directory.Sight) {
 	e, c := w.byID[s.Address.ID], s.Record.Certificate
 	switch {
-	case e.questions > 1 && s.Itself && s.OfEarlier && c.Name == e.Name:
-		w.adapt(s.Congested)
+	case e.questions > 1 && s.OfEarlier && c.Name == e.Name:
+		w.adapt(now, s.Congested)
 		w.settle(e, Earlier)
 	case e.step == probing && s.Itself: // it is up, and only its answers were lost
 		w.move(e, resting, now+missPause)
@@ -255,7 +256,7 @@ func (w *sweep) hearTurn(now time.Duration, t relay.Turn) {
 }
 
 // hearAnswer takes one that is late too.
-func (w *sweep) hearAnswer(p *relay.Packet, in *wire.Reader) {
+func (w *sweep) hearAnswer(now time.Duration, p *relay.Packet, in *wire.Reader) {
 	e, nonce := w.byID[p.From], append(w.challenge[:], in.Take(saltSize)...)
 	if e == nil || e.State == Answered || in.Err() != nil {
 		return
@@ -267,7 +268,7 @@ func (w *sweep) hearAnswer(p *relay.Packet, in *wire.Reader) {
 	text, err := aead.Open(nil, nonce, in.Rest(), nil)
 	in = wire.NewReader(text)
 	if report := readReport(in); err == nil && in.Err() == nil {
-		w.adapt(p.Congested)
+		w.adapt(now, p.Congested)
 		e.Report = &report
 		w.settle(e, Answered)
 	}
