@@ -301,3 +301,31 @@ func TestAGateKeepsAHastySendersRepeatsOffTheRadio(t *testing.T) {
 		t.Errorf("%d repeats crossed, and h9 has %d letters", repeats, len(s.Inbox("h9")))
 	}
 }
+
+func TestAGateLetsARepeatCrossWhoseFirstTryCannotHave(t *testing.T) {
+	s := newShore(t, sim.Options{Seed: 1}, nil)
+	s.loseFibre()
+	s.Run(time.Minute)
+	crosses := func(from, to identity.Name, p relay.Packet, size int) (crossed bool) {
+		p.Hops, p.To.ID, p.Payload = 1, to.ID(), make([]byte, size)
+		tamper(s.Network, from, func(r *relay.Relay, now time.Duration) {
+			r.Watch = func(step relay.Step, _ *link.Link, other *relay.Packet) {
+				crossed = crossed || step == relay.Left && other == &p
+			}
+			r.SendBy(now, r.Links.Find(to.ID()).Slot, &p)
+		})
+		s.Run(700 * time.Millisecond)
+		return crossed
+	}
+	const question, body = 40, 120
+	repeat := relay.Packet{Repeat: true}
+	if !crosses("m20", "h0", relay.Packet{}, question) || crosses("m20", "h0", repeat, question) {
+		t.Fatal("a question did not cross, or its repeat did")
+	}
+	if !crosses("m20", "h0", repeat, body) {
+		t.Error("a body was taken for the repeat of a question")
+	}
+	if crosses("h0", "m20", relay.Packet{Kind: relay.Signal}, question); !crosses("m20", "h0", repeat, body) {
+		t.Error("a repeat was dropped after the answer")
+	}
+}
