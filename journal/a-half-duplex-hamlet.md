@@ -44,6 +44,9 @@ The rows add up.
 | Receipts share the answers' lane | 27, and 26 after a minute | 28, and 24 |
 | Their lane has 1/3 of a body's weight, not 1/8 (20 seeds) | 28 | 25 |
 
+On the five seeds and the load of [the earlier table](trains-and-turns.md#a-hamlet), p99 went from 20 to 56 s to 17 to 28, late letters from 198 to 4, and refusals from 101 to 5, of 1,547. Ten new seeds gave 14 to 34 s, with a mean of 21, and 10 late and 12 refused of 2,256. **The target of 20 s with none late is missed.**
+Some of those late letters were resent for 8 to 12 s, on a channel that was not overloaded. Counting an unnamed frame as lost only after two of the friend's did not change that.
+
 **Short tags** are the one trade of safety for bytes: 8 bytes of keyed BLAKE2b in place of 16 of Poly1305, with the argument of [short packets](trains-and-turns.md#tags). They are used only on very thin ways, and only for a peer that has just asked.
 The datagram keeps its length, with eight zeros that a thin link leaves out, so old relays, patches and direct envelopes need no change. A member can use up a node's 64 wrong tries a second, which costs its thin mail one timeout.
 
@@ -77,6 +80,8 @@ In `shapes.py radio` at 1,000 nodes, on five seeds, the slowest letter took:
 | + answers retrace a question that came by a thin way | 12; 12; 8; 8; 17 |
 
 The last is within noise there. It is for hamlets with no landmark of their own, whose old addresses lead nowhere for about 10 s after the cut. That time is the largest part of the slowest letters at 4,000 nodes, and was not shortened.
+
+**Two radios in series** had 2 late letters of 775, in one seed of three at 500 nodes. The inner hamlet's gate noticed the cut last, and several of its homes became landmarks meanwhile. They copied the outer hamlet's books across their own radio, so their page took 20 s to reach the mainland. That was not fixed.
 
 ## Wrong guesses
 
