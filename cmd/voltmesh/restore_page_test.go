@@ -149,6 +149,10 @@ func TestOnlyAnOwnersTokenThatNobodyCouldOverhearMakesABackup(t *testing.T) {
 	if opened, err := folder.OpenBackup(backup.Text, fiveWords); err != nil || opened.Name != "home" {
 		t.Errorf("the backup is of %q, %v", opened.Name, err)
 	}
+	watched := filepath.Join(n.dir, "setup.watched")
+	check(t, os.Rename(watched, watched+".away")) // as after a setup by v0.6
+	refused(n.page, phoneToken, "version 0.7")
+	check(t, os.Rename(watched+".away", watched))
 	refused(strings.Replace(n.page, "https:", "http:", 1), phoneToken, "without https")
 	n.kill()
 	n.start()

@@ -14,7 +14,7 @@ import (
 // Backups are the part of a [Backend] that gives away the node's key.
 type Backups interface {
 	Backup(passphrase, by, from string) (client.Backup, error)
-	// Overheard reports whether a token has ever crossed the Wi-Fi without TLS, and NoteOverheard makes that so.
+	// Overheard reports whether a token may have crossed the Wi-Fi without TLS, and NoteOverheard makes that so.
 	Overheard(access.Digest) bool
 	NoteOverheard(access.Digest) error
 }
@@ -24,7 +24,7 @@ const ownerAlone = access.Rights(1 << 7)
 
 var (
 	errInTheClear = refusal(http.StatusForbidden, "forbidden", "a backup holds the node's key, so it does not cross the network without https: open this page with https://")
-	errOverheard  = refusal(http.StatusForbidden, "forbidden", "this token has been used without https, so others may have it: only the command on the node's machine can make a backup")
+	errOverheard  = refusal(http.StatusForbidden, "forbidden", "this token has been used without https, or is not from a setup by version 0.7 or later, so others may have it: only the command on the node's machine can make a backup")
 )
 
 // overheard remembers the latest secret that has come without TLS, so that it is noted once, and counts even if that fails.

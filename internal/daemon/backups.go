@@ -30,7 +30,9 @@ var sealing sync.Mutex
 
 // The methods below are [api.Backups].
 
-func (d *daemon) Overheard(token access.Digest) bool { return folder.Overheard(d.options.Dir, token) }
+func (d *daemon) Overheard(token access.Digest) bool {
+	return !folder.Watched(d.options.Dir, token) || folder.Overheard(d.options.Dir, token)
+}
 
 func (d *daemon) NoteOverheard(token access.Digest) error {
 	return folder.NoteOverheard(d.options.Dir, token)

@@ -105,7 +105,7 @@ func (setup Setup) Restore(dir string, b Backup, token string) error {
 		} else if hasKey(dir) {
 			return ErrHasKey
 		}
-		return b.restore(dir, []string{TokenFile, SettingsFile, CertificateFile, KeyFile}, func() error { return saveToken(dir, setupLabel, setupRights, token) })
+		return b.restore(dir, []string{TokenFile, SettingsFile, CertificateFile, KeyFile}, func() error { return saveSetupToken(dir, token) })
 	})
 }
 

@@ -116,6 +116,22 @@ func Overheard(dir string, secret access.Digest) bool {
 	return strings.Contains(text, fmt.Sprintf("%x", secret)) || err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
+// watchedFile has the digest of the token that the setup has chosen. v0.6 wrote neither this nor overheardFile.
+const watchedFile = "setup.watched"
+
+func saveSetupToken(dir, token string) error {
+	if err := Save(filepath.Join(dir, watchedFile), fmt.Sprintf("%x\n", access.DigestOf(token))); err != nil {
+		return err
+	}
+	return saveToken(dir, setupLabel, setupRights, token)
+}
+
+// Watched reports whether [Overheard] knows of all a token's uses.
+func Watched(dir string, token access.Digest) bool {
+	text, _ := ReadText(filepath.Join(dir, watchedFile))
+	return strings.TrimSpace(text) == fmt.Sprintf("%x", token)
+}
+
 // HoldSetup is for the node that serves the page. A restore does not return until it has let go.
 func HoldSetup(dir string) (io.Closer, error) {
 	return lock(filepath.Join(dir, SetupFile), unix.LOCK_EX)
@@ -194,7 +210,7 @@ func (setup Setup) Finish(dir string, m identity.Membership, token string) error
 		if Joined(dir) || !IsNew(dir) {
 			return errSetUp
 		}
-		if err := saveToken(dir, setupLabel, setupRights, token); err != nil {
+		if err := saveSetupToken(dir, token); err != nil {
 			return err
 		}
 		s.wifi.Address = setup.Address
