@@ -50,3 +50,8 @@ Each cut-off hamlet has a landmark that everyone hears, so whatever it costs is 
 That labels were being lost on the way: they were not, and the unlabelled offers were the old way's echoes.
 
 **Not built: keeping a stub's field regional.** It would end the whole class. But an exit would have to list the hamlet's names and forward their mail, and far senders would no longer hear that the radio is full.
+
+## The second run
+
+**The question:** with those changes, and the day's work on radios and resumes, do the adverts fall back at 257 hamlets, and what do the slowest letters wait for then?
+The faults grew with the number of hamlets times the number of nodes, and the mainland's refusals showed at no smaller size. So it takes the same 1,000 cores and the same scenario. It was first played at 3,000 nodes in the simulator, and at 600 on one machine.
