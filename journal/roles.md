@@ -49,7 +49,7 @@ To wait for every friend or member after each restart would stop the role's mail
 - **A full member says so when asked.** It did only once a letter was waiting there, which had then left and could not move. Answers now carry `NoSpace`. That was simpler than to call a letter back, and works for a disk that cannot write a refusal. So no letter moves on after an `expired`, though the rules allow it.
 - **Records that turn up late put every earlier letter in doubt.** That failed letters early which were accepted after the loss, in 2 of about 1,000 seeds. Only a letter that is itself late is in doubt, or one from before a fork.
 - **Letters that fail together disturb no others.** Over 32 of them after a loss pushed an older name out of a cursor, and that letter was listed as unconfirmed twice. Any such burst could do it. A cursor that has seen lost records now keeps its older names.
-- **The judge of other mail can ignore the role's.** A role's letter that is under way or unread at a member's loss holds up its sender's other mail there, as any letter does. That gave 12 false reports of lateness in 1,500 seeds. The search now drops those for just such pairs.
+- **The judge of other mail can ignore the role's.** A role's letter that is under way or unread at a member's loss holds up its sender's other mail there, as any letter does. In 1,500 seeds, 12 floods then had late mail. I traced one of those, and one later seed, to this. The search now drops those for just such pairs.
 
 ## The search
 
@@ -57,9 +57,9 @@ To wait for every friend or member after each restart would stop the role's mail
 At first it borrowed only the faults of other aims. With the poll of lost keys or of doubted letters taken out, 120 seeds still passed.
 A third of the seeds now have the members take turns while the sender loses history with its friends. Of 60 such seeds, 17 catch the first removal, 11 the second, and 11 a letter that moves after it has left.
 
-In 2,400 simulated seeds from 30,000, 142,055 letters were accepted, and 43,692 arrived at a later member than the first. 6,577 failed early after their sender's lost disk.
-That judge found nothing but for the limits, which it met 6 times after an image and 43 times after a loss at each end. It grants those by the faults alone, and does not read the disks.
-Four seeds broke a promise about other mail. Three gave too low an age, and in one an alert's cancelled name stayed unconfirmed, on a pair with no mail to the role. That one is not traced.
+In 4,800 simulated seeds, half from 30,000 and half from 40,000, 281,533 letters were accepted, and 87,752 arrived at a later member than the first. 12,847 failed early after their sender's lost disk.
+That judge found nothing but for the limits, which it met 12 times after an image and 80 times after a loss at each end. It grants those by the faults alone, and does not read the disks.
+Seven seeds broke a promise about other mail. Four gave too low an age, of which three repeat with no mail to the role. Two gave a late outcome (40323 and 41620), and in one an alert's cancelled name stayed unconfirmed (30463, on the code of that hour). Those are not traced.
 
 ## Dividing the outbox
 
