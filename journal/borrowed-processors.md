@@ -1,6 +1,6 @@
 # A busy node borrows processors
 
-**Problem.** A flooded node delivered about 6,000 messages a second, and the aim was 12,000. It ran on one thread, which was nearly always busy. Only 43% of that time was under the core's mutex.
+**Problem.** A flooded node delivered about 6,000 messages a second, and the aim was 12,000. It ran on one thread, which was busy for three quarters of the time. Only 43% of that time was under the core's mutex.
 HTTP, the store's writes and the collector had the rest. A message of 200 bytes allocated about 19 KB.
 
 The figures are of `BenchmarkAccept/delivered`, with the builds in turn. Its three nodes and 256 clients shared five cores of a machine with a load of about 50.
