@@ -81,3 +81,11 @@ Trims alone gain a clinic little, since no acknowledgement freed mail: a dark fr
 | Never free | All mail stops once the inbox is full, until the owner gives the friend up. That frees the same mail. |
 | Free at once | A reader that is a minute late misses mail. |
 | **Free once room is short, if every reader in hand has come back** | A reader misses mail only if all its records are dark, and it stays away until the inbox has filled. |
+
+## Ages
+
+The search found three wrong ages in about 6,000 floods, all in how a whole log dates what came before a half-open era.
+
+- The era knew nothing of the last term, so no date counted, and the time off was missing (seed 9301416). The era that the node has just left is surely the latest, so its date now counts.
+- One era's terms lay on both sides of another's, and its clock was corrected against itself (9301433).
+- The era had set its clock by a batch from before a step of the date, whose note came later (9301036). I had believed that this clock cannot gain.
