@@ -3,7 +3,7 @@
 **Problem.** The real hurricane of 40,000 had a p99 of 630 to 740 ms even in calm spans, and its slowest resume took 19.5 s.
 In a later one some hosts stole processor time, and mail between sound machines had a p99 of over a second before any fault.
 
-All figures are single runs in the simulator, on seeds 31001 to 31051. Take 2% of a calm p99 as noise, and 5 to 15% of one in hard weather.
+Figures are single runs in the simulator, on seeds 31001 to 31051, unless they are called real. Take 2% of a calm p99 as noise, and 5 to 15% of one in hard weather.
 
 ## A calm has no large part left to take
 
@@ -102,8 +102,24 @@ They now go with a mark, and a relay drops them at a link that has 0.1 s of work
 
 It costs 1% more bytes in those squalls.
 
+## All together
+
+These also have the day's other changes.
+
+| Hurricane, `--groups 4` | p99, ms | Slowest resume, s | Resumes over 5 s |
+|---|---|---|---|
+| 3,000 nodes: before; after | 405; 405 | 13.6; 3.9 | Not counted; 0 of 2,620 |
+| 4,000, a seed that nothing was tuned on | 436 | 6.8 | 1 of 4,648 |
+
+That one question went to an old anchor and was lost. Its landmark had no other address for 3 s more.
+
+**Real processes show no gain at 200 nodes,** whose backlog is small. One hurricane (seed 31061, 80 s, twice the load) ran on five shared cores, in turn with the program from before.
+The p99 was 258 and 348 ms against 299 and 255, and the slowest resume 4.1 and 4.3 s against 4.1 and 4.4. It settled in 16.3 to 18.8 s against 19.4 and 19.6.
+A third run of the new program failed: the machine's disk filled, and 16 offers were refused for that. All that it accepted arrived.
+
 ## What is left
 
 - **A start's guard of 2 s** is most of the slowest 1% in `slow`, `grid` and `social`. Each way to shorten it lets an old disk open in more cases.
 - **Longer paths among far friends** are 200 of `social`'s 755 ms near p99. Most of a crossing's loss is in its last five hops, past an anchor.
 - **Packets circle in mending fields** for 10 to 40 hops in a squall. Longer paths, dead links and stranding are 100 to 230 ms of its p99.
+- **Floods of mail.** `survey --nodes 60 --from 31100001 --seeds 240` fails 8 seeds, all with a flood and all only late or refused. Six of them failed before too, and the other two are 31100056 and 31100086. None was traced.
