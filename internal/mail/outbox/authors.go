@@ -108,7 +108,7 @@ func (o *Outbox) DescribeTray(now time.Duration, author mail.Tray, s *mail.TrayS
 }
 
 // cancelShutOut cancels the letters for a person whose tray has long been full, if they hold up other mail or keep it out.
-// They have left, so they cannot step aside. It takes a node on 9ca07a8, or a tray that is overdrawn as far as it may be.
+// They have left, so they cannot step aside. It takes a node on v0.5, or a tray that is overdrawn as far as it may be.
 func (q *queue) cancelShutOut(now time.Duration, first *message) {
 	if first == nil || first.unsettled == nil || first.chain != &q.open || !first.trailer.Personal() {
 		return

@@ -74,7 +74,7 @@ func (q *queue) leftAt(now time.Duration) time.Duration {
 	return 0
 }
 
-// tail is the end of a request that has a piece. 891f273 would skip a stamp.
+// tail is the end of a request that has a piece. v0.4 would skip a stamp.
 func (q *queue) tail(request letter.Request) []byte {
 	if q.current {
 		request.TieTo(q.theirClock.boot)

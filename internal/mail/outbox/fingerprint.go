@@ -18,7 +18,7 @@ func (o *Outbox) fingerprintOf(offer *mail.Offer) *letter.Fingerprint {
 	return new(cmp.Or(letter.FingerprintOf(offer.Body, letter.TrailerOf(&offer.Fields).WithKey(offer)), letter.NoRepeat))
 }
 
-// shownFingerprint is none unless the destination is asked to refuse the letter. So it is for one that 0c78beb7 has accepted.
+// shownFingerprint is none unless the destination is asked to refuse the letter. So it is for one that v0.6 has accepted.
 func (m *message) shownFingerprint() letter.Fingerprint {
 	if m.number.Term.Generation() == 0 || !m.bar && !m.cancelled() {
 		return letter.Fingerprint{}
@@ -29,7 +29,7 @@ func (m *message) shownFingerprint() letter.Fingerprint {
 	return *cmp.Or(m.fingerprint, new(letter.Fingerprint))
 }
 
-// mayHaveArrivedBefore reports whether a refusal leaves open that older keys delivered the letter, as that of 0c78beb7 does.
+// mayHaveArrivedBefore reports whether a refusal leaves open that older keys delivered the letter, as that of v0.6 does.
 func (m *message) mayHaveArrivedBefore(report letter.Report) bool {
 	refusal := report.Verdict == letter.Refused || report.Verdict == letter.Stopped
 	return refusal && !report.NoFirstTry && !report.Nobody && m.number.Term.Generation() > 0 && m.tag.Keyed() &&

@@ -13,7 +13,7 @@ func (r *reporter) nameOf(m *message) feed.Name { return feed.NameOf(r.log, r.o.
 
 // hasHadLapse reports whether the last that a reader has heard of a letter's id is that it is unconfirmed.
 func (r *reporter) hasHadLapse(m *message, lapsed *feed.Names) bool {
-	byNumber := feed.NameOf(r.log, string(r.o.lineup.placeOf(m).Append(nil, none))) // as 0c78beb7 named it
+	byNumber := feed.NameOf(r.log, string(r.o.lineup.placeOf(m).Append(nil, none))) // as v0.6 named it
 	return lapsed.Has(r.nameOf(m)) || lapsed.Has(byNumber)
 }
 

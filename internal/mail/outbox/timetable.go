@@ -19,7 +19,7 @@ type timetable struct {
 
 func (t *timetable) waiting() int { return t.deadlines.Len() + t.overdue.Len() }
 
-// lapseKind says whether a letter has ever left. The lack of a note of its era would not do, as 891f273 let letters leave on
+// lapseKind says whether a letter has ever left. The lack of a note of its era would not do, as v0.4 let letters leave on
 // its friends' word. Any one of those would have told this boot.
 func (t *timetable) lapseKind(m *message) byte {
 	if m.final == nil && !m.left && m.shared == 0 && t.log.Friends.Heard() {

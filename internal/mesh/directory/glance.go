@@ -13,7 +13,7 @@ import (
 const (
 	// glancing is a flag of a look-up. The answer has it too, unless that is from v0.6.
 	glancing = 128
-	// ownWord is a flag of each answer that a node gives about itself, whatever the question was. 0c78beb7 never sets it.
+	// ownWord is a flag of each answer that a node gives about itself, whatever the question was. v0.6 never sets it.
 	ownWord = 64
 
 	glancedAt   = 8   // landmarks of a group
@@ -27,7 +27,7 @@ func (v *view) ifItself(subject wire.ID) uint64 { return uint64(wire.Bit(subject
 type Sight struct {
 	Finding        // with a record only if it is genuine
 	Itself    bool // the node has answered, and no landmark for it
-	OfEarlier bool // and it runs 0c78beb7 or earlier
+	OfEarlier bool // and it runs v0.6 or earlier
 	Congested bool
 }
 

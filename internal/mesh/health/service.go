@@ -61,7 +61,7 @@ func (s *Service) Receive(now time.Duration, p *relay.Packet) {
 	}
 }
 
-// hearQuestion takes the decree that a repeat brings, since nodes of 0c78beb7 on the way pass none on.
+// hearQuestion takes the decree that a repeat brings, since nodes of v0.6 on the way pass none on.
 func (s *Service) hearQuestion(now time.Duration, p *relay.Packet, in *wire.Reader) {
 	q := question{from: relay.Address{ID: p.From, Anchors: p.FromAnchors}, congested: p.Congested}
 	if copy(q.challenge[:], in.Take(len(q.challenge))); in.Err() != nil || len(s.waiting) >= answerBurst || s.pace.Take(now, 1, answerBurst, answerGap) > 0 {

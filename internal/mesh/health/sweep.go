@@ -11,7 +11,7 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A try at a name is a glance at the directory, and then a question. A node of 0c78beb7 ignores that, so a probe, which every
+// A try at a name is a glance at the directory, and then a question. A node of v0.6 ignores that, so a probe, which every
 // release answers, follows each question but the first. A name is silent once a few tries have failed, but a try on a slow way
 // fails only if the directory no longer lists the name.
 const (

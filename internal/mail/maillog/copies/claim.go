@@ -42,7 +42,7 @@ func (s *Secrets) signedMark(signed string) (list string, m mark.Mark) {
 func (fs *Friends) withSignature(r *request, m *keeper.Message) []*keeper.Message {
 	f := r.to
 	dropsProof := (m.Verb == keeper.Drop || m.Verb == keeper.DropIn) && r.highest.Less(m.Floor)
-	unreadable := len(m.Patches) > 0 && !f.signed // to 891f273, which an image from before this boot may have
+	unreadable := len(m.Patches) > 0 && !f.signed // to v0.4, which an image from before this boot may have
 	if !fs.stance.Working() && m.Verb == keeper.Friends {
 		listed := *m
 		listed.Friends = fs.secrets.withGist(m.Friends, fs.gist(m.Safe))
