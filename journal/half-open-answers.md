@@ -89,3 +89,5 @@ The search found three wrong ages in about 6,000 floods, all in how a whole log 
 - The era knew nothing of the last term, so no date counted, and the time off was missing (seed 9301416). The era that the node has just left is surely the latest, so its date now counts.
 - One era's terms lay on both sides of another's, and its clock was corrected against itself (9301433).
 - The era had set its clock by a batch from before a step of the date, whose note came later (9301036). I had believed that this clock cannot gain.
+
+A fourth is open (9401453). With the date set back, the era sorts before the last whole term, and is dated like a disk that turns up late. It should go by the first batch of the term that kept it.
