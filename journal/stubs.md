@@ -85,3 +85,18 @@ Hamlets in so small a network mostly have landmarks already, so forwarding matte
 - **A chain of 17 small towns on thin bridges got worse** (survey seed 1 with hamlets, 300 nodes: p99 55 to 70 s against 42), as look-ups crossed many bridges to the heaviest town. A side of comparable size is now told everything: 32 s.
 - **A body waited 30 s at a gate while later ones passed.** In fair queueing the clock moves only when a sender has its second turn, and at a gate nearly every sender is new.
 - **Short parcels on every thin link** broke the test that pieces of failed letters stop crossing, in a small network. They are now short only at a stub's gate.
+
+## A hamlet that comes back with no fibre
+
+A hurricane of 3,000 nodes had 13 or 14 late letters, and in one run some were still pending at the end. All were to or from one hamlet of 36 homes, which lost its power, then its fibre, and restarted behind a radio of 3 kbit/s.
+
+The wrong guess was that its senders never heard of a name's return. They asked, and the exits answered at once. The answers then waited 70 s at the outer gate. The radio looked 60% busy, since that is a mean over the whole run.
+
+**Seeks filled the way in.** A landmark that is asked for an unlisted name seeks it on a page that its book lacks. The page of the hamlet's new landmark was such a page in every book, and a split had just made half of the coast's names unlisted.
+About 490 seeks went there in ten seconds. Each landmark has its own turn at the gate, so an exit got one among dozens. No page across a gate is drawn now. A name that is on one is found when the page arrives, since its askers are remembered.
+
+| | Before | After |
+|---|---|---|
+| 225 nodes with mail for 450 missing names: look-ups' share of the way in, first 15 s, six seeds | 25 to 74% | under 3% |
+| The hurricane, one seed: late letters | 13 | 9 |
+| The same: the slowest of those | 102 s | 64 s |

@@ -216,6 +216,24 @@ func TestMailFromAHamletResumesWhenANameOnTheMainlandReturns(t *testing.T) {
 	})
 }
 
+// The mainland's books lack the page of a landmark that the hamlet has just elected, so any name might be on it.
+func TestAMainlandDoesNotSeekItsMissingNamesInAHamlet(t *testing.T) {
+	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
+		s := newShore(t, options, nil)
+		s.loseFibre()
+		const span = 15 * time.Second
+		before := s.Flows()[1].Kinds.LookUps
+		for i := range 2 * mainlandSide * mainlandSide {
+			s.Send(nameOf("m", i/2), mail.Offer{To: nameOf("nobody", i), Body: []byte("are you there?"), Deadline: time.Hour})
+		}
+		s.Run(span)
+		if share := float64(s.Flows()[1].Kinds.LookUps-before) / (radioKbitPerS * 125 * span.Seconds()); share > 0.03 {
+			t.Errorf("look-ups took %.1f%% of the way into the hamlet", 100*share)
+		}
+		s.exchange("h", "m", 6*time.Second)
+	})
+}
+
 // The places "a" and "b" and the lone home never have a fibre.
 func TestStubsHangOnOneAnotherAndOnSeveralRadios(t *testing.T) {
 	long.Test(t)
