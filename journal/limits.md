@@ -278,7 +278,7 @@ A second reader (a model) refuted the commonest case, and failed to refute the r
 A report counts the cases of each limit that a scenario can meet. Each condition is worked out from the scenario's faults.
 K25's excuse had covered every loss and wrong answer at that node, for good. It now covers an early failure or `unknown` of its own letters to an old correspondent, and those 4,000 seeds needed no more.
 One case of lost history that it had called a violation is now excused: a friend that adds the node again too late.
-The outcome of a letter that a given-up friend brings back is due 30 s after the friends are linked again (seed 620001333).
+The outcome of a letter that a given-up friend brings back is due 30 s after the friends are linked again (seed 620004880).
 
 An expired alert was delivered when it was repeated after both nodes of a town had lost their disks (7600302 of `--aim alerts`). No disk tells that from a first offer. The judge had looked only for a lost entry, and now counts it as done alone.
 

@@ -13,7 +13,7 @@ Two that nothing needed stayed off for 1,000 more each of `disks` and `history`,
 | KC4 | `unknown` for a letter that comes back after a blind catch-up | 73102606 | Kept |
 | KC4 | `unknown` after losses at both ends | No seed or record. `TestALetterWhoseNoteWasOnlyOnALostDiskIsUnknown` shows that the node must. | Kept |
 | KC5 | A friend that adds the node again | Nothing | Gone already |
-| KC8 | An outcome waits for a given-up friend | 620001333: the last copy | Kept |
+| KC8 | An outcome waits for a given-up friend | 620004880: the last copy | Kept |
 | KC8 | One more catch-up when that returns | All three records of `given-up`, 41 times. Promise 8 demands those 503s. | Kept |
 | KC9 | A repeat once every disk with the first try is lost | 7600302 arrives after `expired`, and 630000546 expires after it was read: done alone. | Kept |
 | KC13 | A wrong age after a restart with a wrong clock | Only [what no witness can time](bugs/a-witness-that-came-late-corrected-nothing.md). | **Narrowed.** With a friend in reach that stayed on, an age may be 3 s too high or 10 s too low, and 2%. No seed failed by that. |

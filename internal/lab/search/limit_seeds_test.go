@@ -17,7 +17,7 @@ func TestSeedsThatMeetALimitBreakNothingElse(t *testing.T) {
 		aim   Aim
 	}{
 		{report.LastCopy, 121600354, AtAll},   // a friend that was given up brings back the rest
-		{report.LastCopy, 620001333, AtMail},  // its outcome waits for such a friend
+		{report.LastCopy, 620004880, AtMail},  // its outcome waits for such a friend
 		{report.LastCopy, 660003300, AtAll},   // an acknowledgement outlives the record of its term
 		{report.DoneAlone, 7600302, AtAlerts}, // an expired alert is repeated after every disk is lost
 		{report.OldImage, 736000049, AtHistory},
