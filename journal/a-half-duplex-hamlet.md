@@ -82,7 +82,7 @@ In `shapes.py radio` at 1,000 nodes, on five seeds, the slowest letter took:
 The last is within noise there. It is for hamlets with no landmark of their own, whose old addresses lead nowhere for about 10 s after the cut. That time is the largest part of the slowest letters at 4,000 nodes, and was not shortened.
 One letter of that run (seed 702, four groups, 15% of the mainland's mail) took 40 s. Its destination's hamlet was out of reach for 14 s, its sender's was cut off just then, and the answer went to the sender's old anchors. Footprints last a second, which two radios outlast.
 
-Two new seeds at 1,000 nodes with all their mail had no violation, and a p99 of 8.2 and 3.1 s across radios. In the first, mail that crossed none had 316 ms, against 313 with no cuts.
+Two new seeds at 1,000 nodes with all their mail had no violation, and a p99 of 8.2 and 3.1 s across radios. In the first, mail that crossed none had 316 ms, against 313 with no cuts. A new seed at 4,000 nodes in one group, with 15% of the mainland's mail, had none either: p99 6.6 s, and 4.5 after a minute.
 
 **Two radios in series** had 2 late letters of 775, in one seed of three at 500 nodes. The inner hamlet's gate noticed the cut last, and several of its homes became landmarks meanwhile. They copied the outer hamlet's books across their own radio, so their page took 20 s to reach the mainland. That was not fixed.
 
