@@ -95,8 +95,13 @@ The wrong guess was that its senders never heard of a name's return. They asked,
 **Seeks filled the way in.** A landmark that is asked for an unlisted name seeks it on a page that its book lacks. The page of the hamlet's new landmark was such a page in every book, and a split had just made half of the coast's names unlisted.
 About 490 seeks went there in ten seconds. Each landmark has its own turn at the gate, so an exit got one among dozens. No page across a gate is drawn now. A name that is on one is found when the page arrives, since its askers are remembered.
 
-| | Before | After |
-|---|---|---|
-| 225 nodes with mail for 450 missing names: look-ups' share of the way in, first 15 s, six seeds | 25 to 74% | under 3% |
-| The hurricane, one seed: late letters | 13 | 9 |
-| The same: the slowest of those | 102 s | 64 s |
+In a network of 225 nodes with mail for 450 missing names, look-ups took 25 to 74% of the way in for the first 15 s, on six seeds. They now take under 3%.
+
+**The hamlet then elected seven landmarks:** the gate and each of its friends. With no landmark in reach they had all been waiting for a turn of about 8 s. The exits came after 5 s, and a stub's turns take about 4 s, so all were over at once.
+Each landmark then fetched its own copy of every record. Turns now begin afresh when a stub forms. A hamlet of 16 homes elected three or four in five seeds of six, and now elects one. A gate that is too thin to serve costs its hamlet those 4 s (reasoned).
+
+| The hurricane, one seed | Late letters | The last of them arrives at, s | Crossing p99 after the first minute, s | Control on all radios then, % |
+|---|---|---|---|---|
+| Before | 13 | 178 | 72 | 4.9 |
+| No seeks across a gate | 9 | 135 | never: 3 of 219 refused | 4.9 |
+| And fresh turns | 7 | 135 | 32 | 3.7 |

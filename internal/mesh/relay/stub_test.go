@@ -234,6 +234,37 @@ func TestAMainlandDoesNotSeekItsMissingNamesInAHamlet(t *testing.T) {
 	})
 }
 
+// Each landmark of a stub asks across the radio for itself.
+func TestAHamletWhosePowerReturnsWithNoFibreElectsFewLandmarks(t *testing.T) {
+	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
+		s := newShore(t, options, nil)
+		for i := range hamletHomes {
+			s.Kill(nameOf("h", i))
+		}
+		s.loseFibre()
+		s.Cut("h0", "m20")
+		s.Run(30 * time.Second)
+		for i := range hamletHomes {
+			s.Start(nameOf("h", i))
+		}
+		s.Run(2500 * time.Millisecond) // the exits come late, but before anyone's turn in a network with no landmark
+		s.Restore("h0", "m20")
+		s.Run(15 * time.Second)
+		var landmarks []identity.Name
+		for i := range hamletHomes {
+			tamper(s.Network, nameOf("h", i), func(r *relay.Relay, _ time.Duration) {
+				if r.Landmark != 0 {
+					landmarks = append(landmarks, nameOf("h", i))
+				}
+			})
+		}
+		if len(landmarks) != 1 {
+			t.Errorf("the hamlet's landmarks are %v", landmarks)
+		}
+		s.exchange("h", "m", promised)
+	})
+}
+
 // The places "a" and "b" and the lone home never have a fibre.
 func TestStubsHangOnOneAnotherAndOnSeveralRadios(t *testing.T) {
 	long.Test(t)
