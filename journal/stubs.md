@@ -100,8 +100,15 @@ In a network of 225 nodes with mail for 450 missing names, look-ups took 25 to 7
 **The hamlet then elected seven landmarks:** the gate and each of its friends. With no landmark in reach they had all been waiting for a turn of about 8 s. The exits came after 5 s, and a stub's turns take about 4 s, so all were over at once.
 Each landmark then fetched its own copy of every record. Turns now begin afresh when a stub forms. A hamlet of 16 homes elected three or four in five seeds of six, and now elects one. A gate that is too thin to serve costs its hamlet those 4 s (reasoned).
 
-| The hurricane, one seed | Late letters | The last of them arrives at, s | Crossing p99 after the first minute, s | Control on all radios then, % |
+**Each record still crossed two or three times.** The stub's landmark cannot see the queue on the way in. It asked one exit after another while the first answer waited, and 37 records crossed for 15 names.
+The outer gate now queues one answer about a name. With 42 names and a full radio, 45 to 67 records cross where 97 to 136 did, on six seeds. The rest are most likely asked for just before the first arrives.
+
+| The hurricane, one seed | Late letters | Longest wait after a path was up, s | Crossing p99, s | Control on all radios after the first minute, % |
 |---|---|---|---|---|
-| Before | 13 | 178 | 72 | 4.9 |
-| No seeks across a gate | 9 | 135 | never: 3 of 219 refused | 4.9 |
-| And fresh turns | 7 | 135 | 32 | 3.7 |
+| Before | 13 | 84 | 75 | 4.9 |
+| No seeks across a gate | 9 | 43 | 75 | 4.9 |
+| And fresh turns | 7 | 56 | 56 | 3.7 |
+| And one answer in the queue | 7 | 39 | 39 | 3.8 |
+
+The seven that are left are all that hamlet's, and take 31 to 39 s where 30 are promised. Mail from 36 s of darkness and from the healed split crosses at once, and a first letter needs a record, a question and a body in turn.
+Before the last change, an answer waited 20 to 30 s at the outer gate. The queue was not traced again after it.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -36,7 +37,7 @@ func (r *Relay) stopsAtGate(now time.Duration, slot int, p *Packet) bool {
 	case p.Hops == 0 || !r.Fields.Parts(slot):
 		return false
 	case p.Kind == Directory:
-		return r.Local != nil && r.Fields.SideHasLandmark() && r.Local(p)
+		return r.Local != nil && r.Fields.SideHasLandmark() && r.Local(p) || r.waitsAlready(slot, p)
 	case p.Kind != Body && p.Kind != Signal:
 		return false
 	case p.Upkeep: // a twin, which no sender makes that knows of the link
@@ -56,6 +57,22 @@ func (r *Relay) stopsAtGate(now time.Duration, slot int, p *Packet) bool {
 	}
 	port.noteCrosser(now, flowOf(p), c)
 	return stops
+}
+
+// waitsAlready reports whether a directory packet with the same gist is queued for a link. A stub's landmark cannot see the
+// queue on the way in, so it asks one exit after another, and each sends the whole record.
+func (r *Relay) waitsAlready(slot int, p *Packet) bool {
+	if r.Gist == nil {
+		return false
+	}
+	digest, ok := r.Gist(p)
+	return ok && slices.ContainsFunc(r.ports[slot].lanes[p.lane()].packets, func(other *Packet) bool {
+		if other.Kind != Directory || other.To != p.To {
+			return false
+		}
+		its, ok := r.Gist(other)
+		return ok && its == digest
+	})
 }
 
 // answeredAcross takes any packet that a link has brought. A sender that repeats itself after an answer knows what is missing.

@@ -378,3 +378,35 @@ func TestAGateLetsARepeatCrossWhoseFirstTryCannotHave(t *testing.T) {
 		t.Error("a repeat was dropped after the answer")
 	}
 }
+
+// Mail fills the way in, so the hamlet's landmark loses patience and asks its other exit too.
+func TestAGateQueuesOneAnswerAboutAName(t *testing.T) {
+	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
+		const homes, each = 14, 3
+		s := newShore(t, options, nil)
+		s.loseFibre()
+		s.Run(time.Minute)
+		records := 0
+		tamper(s.Network, "m20", func(r *relay.Relay, _ time.Duration) {
+			r.Watch = func(step relay.Step, l *link.Link, p *relay.Packet) {
+				if step == relay.Left && l.Friend.Name == "h0" && p.Kind == relay.Directory && !p.Upkeep && len(p.Payload) > 100 {
+					records++
+				}
+			}
+		})
+		for i := range homes {
+			s.Send(nameOf("m", 30+11*i), mail.Offer{To: nameOf("h", 1+i), Body: make([]byte, 700)})
+			for j := range each {
+				s.Send(nameOf("h", 1+i), mail.Offer{To: nameOf("m", 31+j+11*i), Body: []byte("are you well?")})
+			}
+		}
+		if s.Run(2 * time.Minute); records >= 2*homes*each {
+			t.Errorf("%d records crossed for %d names", records, homes*each)
+		}
+		for i := range homes * each {
+			if name := nameOf("m", 31+i%each+11*(i/each)); len(s.Inbox(name)) != 1 {
+				t.Errorf("%s has %d letters", name, len(s.Inbox(name)))
+			}
+		}
+	})
+}
