@@ -14,15 +14,13 @@ func TestLargeLettersOnSlowLinksAreOnTime(t *testing.T) {
 			t.Error(r)
 		}
 	})
-	t.Run("a star", func(t *testing.T) {
-		if r := NewTrial(47100195, AtAll).Run(); fails(r) {
-			t.Error(r)
-		}
+	t.Run("a star", func(t *testing.T) { // any one run is late by chance, so the next test judges that
+		lateDice(t, NewTrial(47100195, AtAll), 1)
 	})
 }
 
 // A longest letter needs two spells of a fitful link of 10 kbit/s, with under a second to spare. If it misses that, it is
-// minutes late. About 15% of all dice do, and 40% did at v0.6: see journal/seeds-that-passed-by-luck.md.
+// minutes late. About a quarter of all dice do, and 40% did at v0.6: see journal/seeds-that-passed-by-luck.md.
 func TestALargeLetterOftenCrossesAFitfulLinkInTwoSpells(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
