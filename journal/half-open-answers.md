@@ -37,7 +37,7 @@ Accepting and holding failed for alerts: the held letter has a number, and the a
 
 The destination can prove nothing, as the old letter never left. It could still be sent late and marked `recovered`. But then a warning could follow its all-clear with nobody's choice in that, whereas a failure is told to the sender, and a repeat of the key sends it.
 
-Keeping more narrows this, and does not end it. If C was on, a note at every friend before each 202 would tell the histories apart. That is an exchange with each friend for each letter to an idle name, and another to clear it. It would then hold a name's mail for a day, for a letter that in a flood is mostly gone. It was not built.
+Keeping more narrows this, and does not end it. If C was on, a note at every friend before each 202 would tell the histories apart. That is an exchange with each friend for each letter to an idle name, and another to clear it. It would then hold a name's mail for a day, for a letter that in a flood is mostly gone. It was not built, so that case stays a known issue.
 
 ## A passed message on the page
 
@@ -78,9 +78,11 @@ Trims alone gain a clinic little, since no acknowledgement freed mail: a dark fr
 
 | Option | Harm |
 |---|---|
-| Never free | All mail stops once the inbox is full, until the owner gives the friend up. That frees the same mail. |
+| **Never free** | All mail stops once the inbox is full, until the owner gives the friend up. That frees the same mail. |
 | Free at once | A reader that is a minute late misses mail. |
-| **Free once room is short, if every reader in hand has come back** | A reader misses mail only if all its records are dark, and it stays away until the inbox has filled. |
+| Free once room is short, if every reader in hand has come back | A reader misses mail only if all its records are dark, and it stays away until the inbox has filled. |
+
+The last was built in c016fc79, and called a limit. A second reader refuted that: such a reader got none of 8 letters, with no error, and a wait is right in both histories. So it was taken out again.
 
 ## Ages
 

@@ -66,3 +66,8 @@ Seven seeds broke a promise about other mail. Four gave too low an age, of which
 Roles would have added about 40 methods to `Outbox`, which had 248 even without them. Sixteen types now have the state and the methods of one job each, and 96 are left.
 A program that knew the types moved them, so it could be run again on others' changes. The traces of 48 to 200 seeds over eight aims were the same byte for byte, on three bases.
 Each type still reaches the others through the outbox, so the jobs are named but not sealed. `queue` still has over 100 methods. A letter's booleans got no named states: `left` does not imply `bound`, so that is no mechanical change.
+
+## A second reading
+
+The image's two histories stand only while the member that has the letter is out of reach. With it in reach, two members got the letter in 3 of 3 seeds, and asking would have told the histories apart. That and the early failure after a lost disk are now known issues.
+The search's allowance for rows that a role's letter may hold up no longer covers mail that never arrives. It still covers the pair for the whole run, which is wider than it should be.

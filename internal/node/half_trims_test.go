@@ -106,29 +106,29 @@ func TestTrimsAfterARulingCostNoHistory(t *testing.T) {
 	})
 }
 
-// An absent friend may know of another reader. The node cannot tell, and stopping all mail would harm more.
-func TestLimitAHalfOpenNodeFreesMailOnceItsInboxIsCramped(t *testing.T) {
-	for name, c := range map[string]struct {
-		known bool
-		left  int
-	}{"no other reader is in hand": {false, 0}, "one has not come back": {true, 8}} {
-		t.Run(name, func(t *testing.T) {
-			w := halfOpenTowns(t, 1)
-			w.IgnoreInbox("clinic", true)
-			w.Run(5 * time.Second)
-			if c.known {
-				w.Do("clinic", func(n *node.Node, now time.Duration) { readers.Of(n).Add(now, "archive", func(error) {}) })
-			}
-			w.drownClinic("c3")
-			all, program := labels("m", 1, 8), &follower{towns: w, name: "program"}
-			w.become(resumption, "delivered", w.write(mail.MaxBody, all...)...)
-			if program.has(all...); w.unread() != 8 {
-				t.Fatalf("with room to spare, %d are left", w.unread())
-			}
-			w.Disk("clinic").SetFree(disk.FullReserve/4 + 4*mail.MaxBody)
-			if program.has(all...); w.unread() != c.left {
-				t.Errorf("%d are left", w.unread())
-			}
-		})
-	}
+func TestAHalfOpenNodeKeepsMailForAReaderThatOnlyAbsentFriendsKnow(t *testing.T) {
+	w := halfOpenTowns(t, 1)
+	w.IgnoreInbox("clinic", true)
+	w.Run(5 * time.Second)
+	w.Kill("c3")
+	w.Run(20 * time.Second)
+	w.Do("clinic", func(n *node.Node, now time.Duration) { readers.Of(n).Add(now, "archive", func(error) {}) })
+	w.Run(5 * time.Second)
+	w.each(w.Kill, "c1", "c2")
+	w.restart("clinic", w.Wipe)
+	w.Start("c3")
+	w.opensHalf("clinic")
+	all, program := labels("m", 1, 8), &follower{towns: w, name: "program"}
+	w.become(resumption, "delivered", w.write(mail.MaxBody, all...)...)
+	program.has(all...)
+	w.Disk("clinic").SetFree(disk.FullReserve/4 + 4*mail.MaxBody) // however short of room it is
+	program.has(all...)
+	w.each(w.Start, "c1", "c2")
+	w.opens("clinic")
+	w.Run(10 * time.Second)
+	w.Do("clinic", func(n *node.Node, now time.Duration) {
+		if got, _, err := readers.Of(n).Inbox(now, "archive", "", 100); len(got) != len(all) {
+			t.Errorf("that reader gets %d letters: %v", len(got), err)
+		}
+	})
 }

@@ -35,9 +35,6 @@ func (n *Node) BeforeLoss(now time.Duration, key state.Key) (_ state.Row, found 
 // KeyStamp returns a text that shows an idempotency key to be no older than this call. A half-open node takes only such keys.
 func (n *Node) KeyStamp(now time.Duration) (string, error) { return n.mail.KeyStamp(now) }
 
-// InboxCramped reports whether new mail will soon have to wait unless some is freed.
-func (n *Node) InboxCramped() bool { return n.mail.InboxCramped() }
-
 // TakeAbandoned is [mailbox.Box.TakeAbandoned].
 func (n *Node) TakeAbandoned() map[mail.Tray][]mail.Message { return n.mail.TakeAbandoned() }
 

@@ -56,19 +56,10 @@ func (r Readers) holders(stored list) list {
 
 // unneeded returns the entries that every holder has passed, if one of those takes whole messages.
 func (r Readers) unneeded(now time.Duration, holders list) ([]mail.Entry, error) {
-	if r.box.HalfOpen() && !r.mustFreeHalfOpen(now) || !slices.ContainsFunc(holders, func(one reader) bool { return !one.notifies }) {
+	if r.box.HalfOpen() || !slices.ContainsFunc(holders, func(one reader) bool { return !one.notifies }) { // an absent friend may know of another reader
 		return nil, nil
 	}
 	return r.tray.Passed(now, holders.cursors())
-}
-
-// mustFreeHalfOpen reports whether a half-open node frees mail. An absent friend may know of another reader, so it keeps all
-// until new mail is about to stop, and also while a reader that it has in hand has not come back.
-func (r Readers) mustFreeHalfOpen(now time.Duration) bool {
-	dormant := func(table *state.Table) bool {
-		return len(r.box.Dormant(now, state.Key{Owner: r.owner, Table: table})) > 0
-	}
-	return r.box.InboxCramped() && !dormant(r.keyOf("").Table) && !dormant(namedBySettings)
 }
 
 // change is the one way in which readers free mail. It adds the unneeded entries to a change, but for those that are spared.

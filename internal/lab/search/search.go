@@ -100,7 +100,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 		return result, nil
 	}
 	for _, e := range result.Report.Examples {
-		if t.Aim == AtRoles && e.Violation == "late_resume" && callers.MayHoldUp(s.Traffic[e.Row].From, s.Traffic[e.Row].To) {
+		if t.Aim == AtRoles && e.Violation == "late_resume" && e.Harm != report.Stuck && callers.MayHoldUp(s.Traffic[e.Row].From, s.Traffic[e.Row].To) {
 			continue // the checker knows only the scenario's rows, and would not have asked for this one if that letter were among them
 		}
 		result.found(e.Harm, e.Violation, e)

@@ -31,9 +31,6 @@ func (in *Inbox) part(entries, bytes int) float64 {
 
 func (in *Inbox) filled() float64 { return in.part(in.unread(), in.used()) }
 
-// Cramped reports whether new mail will soon have to wait: the inbox is three quarters full, or takes more than the disk has left.
-func (in *Inbox) Cramped() bool { return in.filled() >= 0.75 || in.log.Spare() < int64(in.used()) }
-
 func (in *Inbox) partOf(s *source) float64 {
 	if s == nil {
 		return 0
