@@ -54,4 +54,34 @@ That labels were being lost on the way: they were not, and the unlabelled offers
 ## The second run
 
 **The question:** with those changes, and the day's work on radios and resumes, do the adverts fall back at 257 hamlets, and what do the slowest letters wait for then?
-The faults grew with the number of hamlets times the number of nodes, and the mainland's refusals showed at no smaller size. So it takes the same 1,000 cores and the same scenario. It was first played at 3,000 nodes in the simulator, and at 600 on one machine.
+The faults grew with the number of hamlets times the number of nodes, and the mainland's refusals showed at no smaller size. So it takes the same 1,000 cores and the same scenario. It was first played at 3,000 nodes in the simulator, and at 600 on one machine, a few commits earlier.
+
+7ad4d745, on other machines, 146 core-hours. **It still fails,** with a twelfth of the violations. No letter was lost, doubled, reordered or misdelivered.
+
+| | First run | Second run |
+|---|---|---|
+| Late or refused too late; late outcomes | 7,680; 44 | 663; 10 |
+| Refused; of those, 429s between mainland nodes | 10,269; 7,226 | 608; 251 |
+| All mail with no radio: p50 and p99, ms | 271; 42,920 | 237; 4,462 |
+| Adverts, billions; a node's ms a second | 3.6; 9.1 | 1.8; 6.7 |
+| Control on the radios after their first minute | 24% | 12% |
+| Machines that were not sound; with commits of over 0.1 s | 31; 8 | 32; 6 |
+
+The slowest machine's commits took 0.5 s and not 6, so **part of the gain is the machines'.** The first row below leaves those out as ends, but not as relays.
+
+| | Limit | Half | 90% | p99, or the last machine | Cores until the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| A letter with no radio, both ends on sound machines | 123 ms; p99 489 | 194 ms | 698 ms | 1,977 ms | Whole run: nodes 25%, links 11%, stolen 16%, disk 3%, idle 45% | Before any fault, longer ways: p99 was 785 ms, and 308 under 4 hops against 1,036 at 16 to 19. It was 2.2 to 2.8 s while adverts raised the nodes' share from 14% to 37%. |
+| The same with an end on one of the other 32 machines | The same | 369 ms | 1.3 s | 7.5 s | The same | Slower machines. Their slowest 1% waited 4.8 s for the 202. |
+| A letter across a radio, of those that arrived | About 1 s | 4.2 s | 20 s | 112 s | Radios were 41 to 48% busy on average, 12 points of it with control | A fault: those offered as fibres failed and the power went had a p99 of about 2 minutes. Not traced. |
+| Cold start, by machine | About 1 s | Never | Never | Never | Not recorded | Waiting for others: 6,601 nodes were unsettled, or knew other landmarks. [Starved processors elect too many](near-the-floor.md) in the simulator. |
+| Power returns at 100 s, by machine | About 2.5 s | 11 s | 30 s | 44 s | Nodes 28%, links 12%, stolen 17%, disk 3%, idle 40% | Waiting for others: the last machine was 43% busy. Its 4,086 pairs took 4.2 s at the median, and 26 s at p99. |
+| The split heals at 140 s, by machine | About 0.6 s | 12 s | 16 s | 32 s | Nodes 33%, links 14%, stolen 16%, disk 3%, idle 34% | A slower machine, with 490 ms a commit and 46% stolen. Its 22,726 pairs took 5.3 s at the median, and 15 s at p99. |
+
+## What stands in the way
+
+- **Before any fault, sound machines are within twice the limit:** 1.6 times at both p50 and p99. In the weather they are at four times, and recoveries at more than ten.
+- **The hamlets' landmarks are still heard everywhere.** There were 549 landmarks where the mainland needs 317. The nodes' share of the cores went from 14% to 35% between 15 and 35 s, when only links were failing. Regional fields for stubs are the next design to build.
+- **Control takes 12% of a radio, against an aim of 3.** The median radio has 11%, so it is not a few hamlets. At 3,000 simulated nodes it is 4%, and a real run cannot see what kind it is. A simulation of 20,000 or more should show that.
+- **A quarter of these machines are not sound.** A p99 over all of them measures their hosts as much as Voltmesh.
+- Two fixes for hamlets that restart came after this run ([stubs.md](stubs.md)).
