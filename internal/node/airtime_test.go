@@ -240,3 +240,19 @@ func TestALetterCrossesASlowWayRoundAUsedUpRadioOnce(t *testing.T) {
 		}
 	}
 }
+
+// Which pieces wait behind others for a scout hangs on the letter's length.
+func TestEveryPieceBehindAUsedUpRadioGetsItsTurnToGoRound(t *testing.T) {
+	for seed := range 60 {
+		body := make([]byte, 11_000+37*seed)
+		rand.NewChaCha8([32]byte{}).Read(body)
+		t.Run(fmt.Sprint(len(body)), func(t *testing.T) {
+			net := bridged(t, uint64(seed), cable("home", "hub", 5*ms, 1000), cable("hub", "clinic", 300*ms, 2.4))
+			net.Run(time.Duration(10+seed%3*5) * time.Second)
+			net.Send("west", mail.Offer{To: "east", Body: []byte("x"), Deadline: time.Hour})
+			arrive(t, net, time.Minute, 1, "east")
+			net.Send("west", mail.Offer{To: "east", Body: body, Deadline: time.Hour})
+			arrive(t, net, 90*time.Second, 2, "east")
+		})
+	}
+}

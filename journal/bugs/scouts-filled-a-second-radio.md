@@ -11,3 +11,13 @@
 **Cost.** A scout that is lost beyond such a link is not replaced for 10 minutes. A slow link takes at most 1,024 bodies' scouts in that time.
 
 **Test:** `TestALetterCrossesASlowWayRoundAUsedUpRadioOnce`. All 16 cases failed before.
+
+## The last pieces had no turn
+
+The second script then failed now and then, after 120 to 210 s. A link takes four scouts at a time, and every pass offered the waiting bodies in one order. So the first ones took those places every 6 s, also after their scouts had arrived, and the last waited for airtime.
+Bodies now scout in rounds: one that has had its turn waits while others still find no room.
+
+It hung on the letter's length. On real processes, 3c102458 stalled in 0 of 8 runs at the script's length, and in 5 of 22 at others. 43fd681f stalled in 9 of 30 at the script's. With rounds, 36 runs of both kinds took at most 50 s.
+**Wrong guess:** that the fuller frames of half-duplex radios were the cause. They only moved which lengths stall.
+
+**Test:** `TestEveryPieceBehindAUsedUpRadioGetsItsTurnToGoRound`. 4 of its 60 lengths failed before.

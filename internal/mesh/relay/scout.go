@@ -42,10 +42,10 @@ func (p *Packet) scoutFrom(id wire.ID) *Packet {
 }
 
 // waitFor takes a packet that stays with a doubtful link. It sends at most one scout from each node. But any body
-// that waits for airtime sends one each time, since no field will mend.
+// that waits for airtime sends one in each round, since no field will mend.
 func (r *Relay) waitFor(now time.Duration, doubtful int, p *Packet) {
-	l := r.Links.At(doubtful)
-	if l.Need(now); (p.scouted || !p.mayScout()) && !(p.Kind == Body && l.UsedUp()) {
+	l, round := r.Links.At(doubtful), &r.ports[doubtful].scouting
+	if l.Need(now); (p.scouted || !p.mayScout()) && !(p.Kind == Body && l.UsedUp() && (!p.scouted || p.scoutedIn != round.number)) {
 		return
 	}
 	scout := p.scoutFrom(r.id)
@@ -53,10 +53,24 @@ func (r *Relay) waitFor(now time.Duration, doubtful int, p *Packet) {
 		scout.EndsAt = p.EndsAt
 	}
 	if slot := r.hopAsScout(scout); slot >= 0 && r.takeCustody(now, scout) {
-		p.scouted, scout.since = true, now
+		p.scouted, p.scoutedIn, scout.since, round.sent = true, round.number, now, true
 		r.Detours++
 		r.forwardScout(now, slot, scout)
+	} else {
+		round.refused = true
 	}
+}
+
+// A scoutRound gives each body that waits for a link one scout. Other links take only a few at a time, so the first
+// bodies would otherwise have all the turns, also after their scouts have arrived.
+type scoutRound struct {
+	number        uint8
+	sent, refused bool // in the last pass over those bodies
+}
+
+// beginPass ends the round, unless the last pass found room for only some.
+func (s *scoutRound) beginPass() {
+	*s = scoutRound{number: s.number + wire.Bit(!s.sent || !s.refused, 1)}
 }
 
 // A scoutKey is the same for the scouts that one body sends from one node.
