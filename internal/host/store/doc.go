@@ -1,4 +1,4 @@
-// Package store keeps a node's logs in files, as a [disk.Disk]. docs/store.md lists the files, and README.md has the format.
+// Package store keeps a node's logs in files, as a [disk.Disk]. README.md lists the files, and has the format.
 //
 // A log is a row of segment files in LevelDB's log format, which goleveldb's journal package writes, checks and reads.
 // The heads file says what each log must at least hold, so that a loss can be told from a write that a power cut tore.
