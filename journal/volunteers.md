@@ -33,6 +33,28 @@ A withdrawn set is not delegated again while any name in it is given: the succes
 The office at first gave a shut-out name as any other. On real processes, nodes that had exchanged mail with the old keys then took none from the new: a pin yields only to a notice about the name, and mail tells keys apart only by their generations.
 So such a name needs `--replace`, and begins at generation 1. That is not automatic, since each takes one of the 8,192 notices.
 
+### `--replace` on a left-out home's own request
+
+The office cannot tell that request from a new node's. On real processes, the home took the certificate, and then refused to start: its store was of generation 0. So did one that only heard the notice.
+
+| Option | Verdict |
+|---|---|
+| Carry a store into the next generation | Every letter and copy is numbered in the old one. Not built. |
+| Start it with an empty `data/` | It worked on real processes, but loses the unread mail. |
+| **`join` refuses, and the import of the home's card mends the office's record** | Chosen. The home keeps its keys and its mail, if nobody has announced the certificate. If somebody has, it starts, shows its mail, and warns until it has new keys. |
+
+### A name that her key gave twice
+
+A node that has exchanged mail with the home that is now shut out is pinned to that. It warned once it met the listed home, but that one saw only its letters fail, as "never left".
+
+| Option | Verdict |
+|---|---|
+| Move the pin to the listed home | Both homes' letters are numbered in generation 0. A friend's card does just this, and on real processes none of 20 letters then got through, with no warning at either end. |
+| Keep the conflict open after the withdrawal | The thief could then bar any listed name for good. |
+| **The node tells the listed home, by a flag on a datagram** | Chosen. Both ends warn, and new keys mend it. The flag proves nothing, so the warning names who sent it. |
+
+A node that has made the listed home its friend pins that with its next letter to it, and so forgets the warning at its next restart.
+
 ## One form for the rest
 
 Roles and the right to ask how nodes are needed signed words too. All are decrees, with one gossip and one place in the file of notices. Nodes pass on kinds that they do not know, so the next needs no upgrade of the nodes between.

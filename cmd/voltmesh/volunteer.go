@@ -71,7 +71,7 @@ func rosterCommand() *cobra.Command {
 		}
 		return err
 	})
-	cmd.Flags().StringVar(&file, "import", "", "take in the `FILE` that this command has printed in a volunteer's folder")
+	cmd.Flags().StringVar(&file, "import", "", "take in the `FILE` that this command has printed in a volunteer's folder, or that has her homes' cards")
 	cmd.Flags().BoolVar(&withdrawn, "withdrawn", false, "with --import, take homes of a withdrawn volunteer too")
 	return cmd
 }

@@ -80,42 +80,120 @@ func TestSetsOfNamesCannotOverlap(t *testing.T) {
 	}
 }
 
-// afterAnImpostor has a home of that key write to the office, withdraws the volunteer, and has the name's next holder write.
-func afterAnImpostor(authority, stolen place, holder func() *member) {
-	office, hub, impostor := enroll(authority, "office"), enroll(authority, "hub"), enroll(stolen, "cape-1")
-	befriend(office, hub)
-	befriend(hub, impostor)
-	office.start()
+// afterAnImpostor has a home of that key exchange mail with the office, and then withdraws the volunteer.
+// The mast has been no friend of that home.
+func afterAnImpostor(authority, stolen place) (office, hub, mast *member) {
+	office, hub, mast = enroll(authority, "office"), enroll(authority, "hub"), enroll(authority, "mast")
+	impostor := enroll(stolen, "cape-1")
+	for _, m := range []*member{office, mast, impostor} {
+		befriend(hub, m)
+		m.start()
+	}
 	hub.start()
-	impostor.start()
 	impostor.do("send", "office", "from the impostor", "--wait")
 	office.do("send", "cape-1", "to the impostor", "--wait")
 	office.do("announce", authority.do("network", "undelegate", "cape"))
-	eventually(authority.t, "the impostor to be dropped", func() bool { return len(hub.status().Friends) == 1 })
-	home := holder()
-	befriend(hub, home)
+	eventually(authority.t, "the impostor to be dropped", func() bool { return len(hub.status().Friends) == 2 })
+	impostor.kill()
+	return office, hub, mast
+}
+
+// listedBesideAnImpostor returns a home that the withdrawal keeps, and that has not run yet.
+func listedBesideAnImpostor(t *testing.T) (authority place, office, mast, home *member) {
+	authority = newAuthority(t)
+	cape, _ := delegate(authority, "cape")
+	stolen := place{t, filepath.Join(t.TempDir(), "stolen")}
+	check(t, os.CopyFS(stolen.dir, os.DirFS(cape.dir)))
+	home = enroll(cape, "cape-1")
+	authority.do("network", "list", "--import", saved(t, cape.do("network", "list")))
+	office, _, mast = afterAnImpostor(authority, stolen)
+	return authority, office, mast, home
+}
+
+func exchangeWithOffice(home, friend, office *member) {
+	befriend(friend, home)
 	home.start()
 	home.do("send", "office", "from the home", "--wait", "--deadline", "30s")
 	office.do("send", "cape-1", "to the home", "--wait", "--deadline", "30s")
 	home.expectInbox("office: to the home")
 }
 
+func (m *member) conflictWarning() string {
+	for _, w := range m.status().Warnings {
+		if w.Code == "name_conflict" {
+			return w.Text
+		}
+	}
+	return ""
+}
+
 func TestTheAuthorityGivesAShutOutNameAgain(t *testing.T) {
 	t.Parallel()
 	authority := newAuthority(t)
 	cape, _ := delegate(authority, "cape")
-	afterAnImpostor(authority, cape, func() *member { return enroll(authority, "cape-1", "--replace") })
+	office, hub, _ := afterAnImpostor(authority, cape)
+	exchangeWithOffice(enroll(authority, "cape-1", "--replace"), hub, office)
 }
 
 func TestAListedHomeGetsItsNameBackFromAnImpostor(t *testing.T) {
 	knownissue.Expect(t, "A withdrawal does not give a home its name back")
+	_, office, mast, home := listedBesideAnImpostor(t)
+	exchangeWithOffice(home, mast, office)
+}
+
+func TestBothEndsWarnOfMailWithAnImpostorUntilTheNameHasNewKeys(t *testing.T) {
+	t.Parallel()
+	for _, friend := range []string{"mast", "office"} {
+		t.Run(friend, func(t *testing.T) {
+			t.Parallel()
+			authority, office, mast, home := listedBesideAnImpostor(t)
+			befriend(map[string]*member{"mast": mast, "office": office}[friend], home)
+			home.start()
+			home.do("send", "office", "from the old keys")
+			eventually(t, "both to warn", func() bool {
+				return strings.Contains(home.conflictWarning(), "for good: office;") && strings.Contains(office.conflictWarning(), "names: cape-1;")
+			})
+			home.kill()
+			if friend == "office" {
+				office.do("friend", "remove", "cape-1")
+			}
+			home = enroll(authority, "cape-1", "--replace")
+			exchangeWithOffice(home, mast, office)
+			if warned := home.conflictWarning() + office.conflictWarning(); warned != "" {
+				t.Error(warned)
+			}
+		})
+	}
+}
+
+func TestALeftOutHomeKeepsItsMailIfItsOwnRequestIsReplaced(t *testing.T) {
+	t.Parallel()
 	authority := newAuthority(t)
 	cape, _ := delegate(authority, "cape")
-	stolen := place{t, filepath.Join(t.TempDir(), "stolen")}
-	check(t, os.CopyFS(stolen.dir, os.DirFS(cape.dir)))
-	home := enroll(cape, "cape-1")
-	authority.do("network", "list", "--import", saved(t, cape.do("network", "list")))
-	afterAnImpostor(authority, stolen, func() *member { return home })
+	office, home := enroll(authority, "office"), enroll(cape, "cape-1")
+	befriend(office, home)
+	office.start()
+	home.start()
+	office.do("send", "cape-1", "before", "--wait")
+	office.do("announce", authority.do("network", "undelegate", "cape"))
+	certificate := authority.do("network", "enroll", "--replace", home.do("init", "cape-1"))
+	home.refuses("give this node's card to the authority", "join", certificate)
+
+	authority.do("network", "list", "--import", saved(t, home.do("friend", "card")), "--withdrawn")
+	office.do("announce", authority.do("network", "undelegate", "cape"))
+	office.do("send", "cape-1", "after", "--wait")
+
+	office.do("announce", certificate) // against the advice
+	eventually(t, "the home to warn", func() bool { return home.conflictWarning() != "" })
+	eventually(t, "the notice to be saved", func() bool {
+		text, _ := os.ReadFile(filepath.Join(home.dir, "notices"))
+		return strings.Contains(string(text), "voltmesh-notice-v1-")
+	})
+	home.end(os.Interrupt)
+	home.start()
+	if home.expectInbox("office: before", "office: after"); home.conflictWarning() == "" {
+		t.Error("the home no longer warns after a restart")
+	}
 }
 
 func TestAWithdrawnVolunteersListedHomesStay(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/client"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -27,7 +28,7 @@ func (s Status) Warnings() []client.Warning {
 	} else if m.Closed != nil {
 		warn(explainClosed(m.Closed))
 	}
-	if len(s.Node.Conflicts) > 0 {
+	if len(s.Node.Conflicts)+len(s.Node.Refusers) > 0 {
 		warn("name_conflict", explainConflicts(s.Node))
 	}
 	switch {
@@ -100,17 +101,25 @@ func (s Status) cutOffFor() time.Duration {
 
 // explainConflicts speaks of the node's own name if that is among them, since its owner must then act.
 func explainConflicts(s node.Status) string {
-	const mostNamed = 10
 	if slices.Contains(s.Conflicts, s.Name) {
 		return fmt.Sprintf("another node has the name %s too, so mail may reach either or neither: each of the two makes new keys with "+
 			`"voltmesh init" in an empty folder, one gets this name with "voltmesh network enroll --replace", and the other enrols under another`, s.Name)
 	}
-	names := strings.Join(convert(s.Conflicts[:min(len(s.Conflicts), mostNamed)], nameJSON), ", ")
-	if more := len(s.Conflicts) - mostNamed; more > 0 {
+	if len(s.Refusers) > 0 {
+		return fmt.Sprintf("these nodes have exchanged mail with another node called %s, so mail to and from them may wait for good: %s; "+
+			`read your mail, make new keys with "voltmesh init" in an empty folder, and have them enrolled with "voltmesh network enroll --replace"`, s.Name, someNames(s.Refusers))
+	}
+	return "two nodes hold each of these names: " + someNames(s.Conflicts) + "; mail goes only to the one that this node has been in touch with, which may be the wrong one, " +
+		`or else waits: ask the network's authority to settle that with "voltmesh network enroll --replace"`
+}
+
+func someNames(all []identity.Name) string {
+	const mostNamed = 10
+	names := strings.Join(convert(all[:min(len(all), mostNamed)], nameJSON), ", ")
+	if more := len(all) - mostNamed; more > 0 {
 		names += fmt.Sprintf(" and %d more", more)
 	}
-	return "two nodes hold each of these names: " + names + "; mail goes only to the one that this node has been in touch with, which may be the wrong one, " +
-		`or else waits: ask the network's authority to settle that with "voltmesh network enroll --replace"`
+	return names
 }
 
 // explainClosed says why a node gives no answer about mail, whom it waits for, and what its owner can do.

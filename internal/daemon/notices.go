@@ -40,6 +40,20 @@ func (d *daemon) noticesForCore() []identity.Notice {
 	return d.notices.set.All()
 }
 
+// newNode also boots a node whose keys the authority has replaced by themselves, so that its mail can be read. Its store is
+// of the certificate's generation, so it hears that notice only from install, and warns as it did before the restart.
+func (d *daemon) newNode(config node.Config, h host) (*node.Node, error) {
+	n, err := node.New(d.eventAt, config, h)
+	if !errors.Is(err, node.ErrOtherKeys) {
+		return n, err
+	}
+	own := d.settings.Membership
+	config.Notices = slices.DeleteFunc(slices.Clone(config.Notices), func(notice identity.Notice) bool {
+		return notice.Keys == own.Certificate.Keys && notice.Generation > own.Notice.Generation
+	})
+	return node.New(d.eventAt, config, h)
+}
+
 // announce needs the mutex. The notices are genuine, and the core keeps as many as a set does.
 func (d *daemon) announce(now time.Duration, set *identity.Notices) {
 	for _, notice := range set.All() {

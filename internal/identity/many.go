@@ -71,6 +71,23 @@ func ParseMembershipOf(request Request, text string) (Membership, error) {
 	return ParseMembership(text)
 }
 
+// ParseMemberships finds all the certificates in a text, also those on cards.
+func ParseMemberships(text string) (all []Found[Membership]) {
+	for _, found := range ParseAll(text, func(line string) (fmt.Stringer, error) {
+		if strings.HasPrefix(line, cardKind.marker()) {
+			return ParseCard(line)
+		}
+		return ParseMembership(line)
+	}) {
+		m, _ := found.Value.(Membership)
+		if card, ok := found.Value.(Card); ok {
+			m = card.Membership
+		}
+		all = append(all, Found[Membership]{m, found.Line, found.Err})
+	}
+	return all
+}
+
 // An Announcement is all that a text has of an authority's word.
 type Announcement struct {
 	Notices []Notice // also those of certificates that replace others

@@ -138,6 +138,9 @@ func join(dir string, m identity.Membership, prepare func(*settings) error) erro
 		if err == nil && old.Network.Authority != m.Network.Authority {
 			return fmt.Errorf("%s already belongs to the network %s, and the certificate is from %s", s.name, old.Network, m.Network)
 		}
+		if err == nil && m.Notice.Generation > old.Notice.Generation && holdsMail(dir) {
+			return errReplacesItself(old)
+		}
 		if err := CheckOwner(dir, ownerFileOf(s.name, seed)); err != nil {
 			return err
 		}
@@ -146,6 +149,16 @@ func join(dir string, m identity.Membership, prepare func(*settings) error) erro
 		}
 		return Save(filepath.Join(dir, CertificateFile), m.String()+"\n")
 	})
+}
+
+// errReplacesItself refuses a certificate of a later generation for keys that have mail of an earlier one.
+func errReplacesItself(old identity.Membership) error {
+	remedy := `Read your mail, make new keys with "voltmesh init" in an empty folder, and have those enrolled with --replace`
+	if old.Delegation != (identity.Decree{}) {
+		remedy = `Do not announce it: give this node's card to the authority, for "voltmesh network list --import FILE --withdrawn". ` +
+			"If it is announced already, do this instead. " + remedy
+	}
+	return fmt.Errorf("--replace has made this certificate, which is for new keys, and %s has run with these; nothing was changed. %s", old.Certificate.Name, remedy)
 }
 
 // Rates are changes to a friend's rates in kbit/s. Nil leaves a rate as it is, and 0 removes it.
@@ -194,7 +207,7 @@ func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, 
 		withCard := n
 		withCard.Friends = append(slices.Clip(n.Friends), friend)
 		if notices, _ := withCard.Notices(dir); notices.ShutsOut(friend.Certificate) {
-			return fmt.Errorf("the volunteer who enrolled %s has been withdrawn, and had not listed it: its owner must ask the authority for a certificate", friend.Certificate.Name)
+			return fmt.Errorf("the volunteer who enrolled %s has been withdrawn, and had not listed it: its owner must give that card to the authority", friend.Certificate.Name)
 		} else if notices.Overrule(friend.Certificate) {
 			return fmt.Errorf("the keys on this card have lost the name %s: ask for the card of its new node", friend.Certificate.Name)
 		}

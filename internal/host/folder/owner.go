@@ -85,6 +85,11 @@ func CheckOwner(dir, owner string) error {
 	return s.check(dir, owner)
 }
 
+func holdsMail(dir string) bool {
+	s, _ := surveyData(dir)
+	return s.mail
+}
+
 // checkNewcomer is for a key that is about to enter the folder. It also refuses mail that names no owner.
 func checkNewcomer(dir, owner string) error {
 	s, err := surveyData(dir)

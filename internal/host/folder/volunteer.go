@@ -139,7 +139,7 @@ func Import(dir, file, text string, withdrawn bool) (listed, added int, _ error)
 	if err != nil {
 		return 0, 0, err
 	}
-	list := identity.ParseAll(text, identity.ParseMembership)
+	list := identity.ParseMemberships(text)
 	unsaved := map[string]string{}
 	err = editing(dir, func() error {
 		set, err := a.decrees()
@@ -200,6 +200,8 @@ func (a authority) importOne(set *identity.Notices, m identity.Membership, withd
 		return errSameID(name, old.Certificate.Name)
 	case old.Certificate.Keys != m.Certificate.Keys:
 		return fmt.Errorf("the name %s is given to other keys too: if two nodes have it, give it to new keys with \"voltmesh network enroll --replace\"", name)
+	case old.Delegation == identity.Decree{}: // Replace has taken this home for a new node, and a withdrawal keeps only hers
+		unsaved[path] = m.String() + "\n"
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func (s *Service) Befriend(card identity.Certificate) {
 		s.compare(p, card)
 		s.Forget(card.Name)
 	}
-	if s.inConflict(card.Name.ID()) {
+	if s.noteRivalCard(card); s.inConflict(card.Name.ID()) {
 		s.cardsTaken++
 	}
 }

@@ -50,6 +50,23 @@ func (s *Service) breaksPin(c *identity.Certificate) bool {
 	return true
 }
 
+// noteRivalCard remembers that a friend's card has come before a pin. Mail takes that friend for the home that it has known,
+// and its letters can then wait for good.
+func (s *Service) noteRivalCard(card identity.Certificate) {
+	user, ok := s.User.(PinningUser)
+	if !ok {
+		return
+	}
+	if key, pinned := user.Pinned(card.Name.ID()); pinned && key != hintOf(&card) && !slices.Contains(s.rivalCards, card.Name) {
+		s.rivalCards = append(s.rivalCards, card.Name)
+	}
+}
+
+// hasRivalCard reports whether that has happened, and neither a notice has settled it nor a proof has warned both homes.
+func (s *Service) hasRivalCard(name identity.Name) bool {
+	return slices.Contains(s.rivalCards, name) && s.self.Notices.Of(name) == nil && !s.inConflict(name.ID())
+}
+
 // hasRival reports whether another key has been refused for a name whose pin still counts.
 func (s *Service) hasRival(name identity.Name) bool {
 	_, met := s.peers.rivals[name]
@@ -72,8 +89,10 @@ func (s *Service) pinnedIn(conflict identity.Conflict) *peer {
 
 // unproven returns the names that have shown another key than their pin, while the node has no second certificate to pass on.
 func (s *Service) unproven() []identity.Name {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.peers.rivals)), func(name identity.Name) bool {
-		return !s.hasRival(name) || s.inConflict(name.ID())
+	names := slices.AppendSeq(slices.Clone(s.rivalCards), maps.Keys(s.peers.rivals))
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name identity.Name) bool {
+		return !s.hasRivalCard(name) && (!s.hasRival(name) || s.inConflict(name.ID()))
 	})
 }
 
@@ -95,6 +114,9 @@ func (s *Service) ApplyPins() (doubted, inherited []identity.Name) {
 		} else if p.inherited {
 			inherited = append(inherited, p.Name)
 		}
+	}
+	for l := range s.relay.Links.All() {
+		s.noteRivalCard(l.Friend)
 	}
 	for _, c := range s.self.Notices.Conflicts(0) {
 		doubted = append(doubted, c.Name())

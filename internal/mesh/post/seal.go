@@ -18,6 +18,7 @@ const (
 	certificateBit = 1
 	enclosureBit   = 2
 	thinBit        = 4
+	refusalBit     = 8
 
 	// The count takes 8 bytes at most for the first 2^54 datagrams of a boot.
 	maxHeader = 1 + identity.MaxCertificate + 8 + 8
@@ -31,13 +32,15 @@ type header struct {
 	class       Class
 	encloses    bool
 	thin        bool // see tagForm
+	refusal     bool // see tellRival
 	certificate *identity.Certificate
 	boot, count uint64 // the nonce. The boot is random, so an old disk can't make one repeat.
 }
 
 // append also returns the length of the part that recurs.
 func (h header) append(b []byte) (_ []byte, head int) {
-	if b = append(b, wire.Bit(h.certificate != nil, certificateBit)|wire.Bit(h.encloses, enclosureBit)|wire.Bit(h.thin, thinBit)); h.certificate != nil {
+	flags := wire.Bit(h.certificate != nil, certificateBit) | wire.Bit(h.encloses, enclosureBit) | wire.Bit(h.thin, thinBit) | wire.Bit(h.refusal, refusalBit)
+	if b = append(b, flags); h.certificate != nil {
 		b = h.certificate.Append(b)
 	}
 	b = binary.BigEndian.AppendUint64(b, h.boot)
@@ -55,7 +58,7 @@ func (s *Service) authenticated(anchors relay.Anchors, header []byte) []byte {
 func readHeader(datagram []byte) (h header, size int, err error) {
 	in := wire.NewReader(datagram)
 	flags := in.Byte()
-	if h.encloses, h.thin = flags&enclosureBit != 0, flags&thinBit != 0; flags&certificateBit != 0 {
+	if h.encloses, h.thin, h.refusal = flags&enclosureBit != 0, flags&thinBit != 0, flags&refusalBit != 0; flags&certificateBit != 0 {
 		h.certificate = new(identity.ReadCertificate(in))
 	}
 	h.boot, h.count = in.Uint64(), in.Uvarint()
