@@ -15,6 +15,8 @@ type Status struct {
 
 	Reach   int     `json:"reach"`     // about how many nodes are joined to this one, or 0 if it cannot tell
 	CutOffS float64 `json:"cut_off_s"` // for how long that has been at most half of the network, or 0
+	// CutOffEarlier says that it may have been so for longer, as when the node has restarted since.
+	CutOffEarlier bool `json:"cut_off_earlier,omitzero"`
 
 	// Settled says that the node has nothing left to do to be reachable. A connected network has settled when
 	// all of its nodes have, with the same LandmarkDigest. That is 0 behind very thin links, and then says nothing.

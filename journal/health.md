@@ -62,6 +62,12 @@ They ignore the question. A trace would show that they are up, but collects the 
 ## Knowing that one is cut off
 
 The first idea was to count the landmarks that have gone, which costs no packet. But a network of 24 has about 7, and one of 6 has 3: one home that is switched off would look like a third of the network, and a town that has most of them would notice nothing.
-So with fewer than 24 landmarks in reach, a node asks one how many names its book lists. With more, their ranks give the size. The status call drives this, so the core has no timer for it.
+So with fewer than 24 landmarks in reach, a node asks one how many names its book lists. With more, their ranks give the size. The status drives this, and the daemon reads that every 5 s for its log. So the core has no timer for it, and a simulated node sends nothing.
 
-Anchors take 10 to 20 s to unlist a name, so the warning came after about that on real processes. The largest size seen is kept in memory only. A node that restarts in a town that is cut off therefore says nothing, until the office calls the town silent.
+Anchors take 10 to 20 s to unlist a name, so the warning came after about that on real processes.
+
+The largest size seen was at first kept in memory only, so a node that restarted in a town that was cut off said nothing. It is now in the cache, and is written again when it has grown by a quarter.
+It counts from a minute after the start, since a node's first fields show only a part of the network.
+
+The time of the cut is not saved. A router may have no date, and the town may have been joined while the node was off. So a node that did not see the cut begin gives the time at which it found it, "or earlier".
+The same holds after a pause, or when no landmark has answered for 6 minutes: the count then lapses, where it used to keep a warning up for good.

@@ -60,8 +60,12 @@ func (s Status) Warnings() []client.Warning {
 	if !linked {
 		warn("no_link", "no friend is connected, so no mail comes or goes")
 	} else if r := s.Node.Reach; r.CutOff() {
-		warn("cut_off", fmt.Sprintf("this node has been cut off from most of the network since %s ago, and reaches about %d of %d nodes; "+
-			"mail among those flows, and other mail waits", s.cutOffFor().Round(time.Second), r.Nodes, r.Usual))
+		since := fmt.Sprint(s.cutOffFor().Round(time.Second), " ago")
+		if r.OrEarlier {
+			since += " or earlier"
+		}
+		warn("cut_off", fmt.Sprintf("this node has been cut off from most of the network since %s, and reaches about %d of %d nodes; "+
+			"mail among those flows, and other mail waits", since, r.Nodes, r.Usual))
 	}
 	// With a friend up, the newest batch lacks its copies only for a moment.
 	if (m.Closed == nil || m.Closed.HalfOpen) && !linked && len(m.Keepers) == 0 && m.Pending+m.Unread > 0 {

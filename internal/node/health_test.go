@@ -181,6 +181,52 @@ func TestOnlyATownThatIsCutOffSaysSo(t *testing.T) {
 	}
 }
 
+func TestANodeThatRestartsInACutOffTownSaysSoWithNoFalseSince(t *testing.T) {
+	for _, c := range []struct{ side, homes int }{{3, 4}, {9, 30}} {
+		links, town := withHamlet(c.side, c.homes, 10_000)
+		net := settled(t, 1, links...)
+		restart := func(name identity.Name) { net.Kill(name); net.Start(name) }
+		cutOff(net, 15*time.Second)
+		restart(town[1])
+		for range 18 {
+			if said := cutOff(net, 5*time.Second); len(said) > 0 {
+				t.Fatalf("%+v: %v, after a restart with no cut", c, said)
+			}
+		}
+		files, _ := net.Cache(town[2])
+		saved := &files["usual"][0]
+		net.Cut(nth(c.side), town[0])
+		cutOff(net, 5*time.Minute)
+		if r := net.Node(town[1]).Status().Reach; !r.CutOff() || r.OrEarlier {
+			t.Errorf("%+v: a node that saw the cut has %+v", c, r)
+		}
+		for range 2 {
+			restart(town[1])
+			if said, r := cutOff(net, 70*time.Second), net.Node(town[1]).Status().Reach; !slices.Equal(said, town) || !r.OrEarlier {
+				t.Errorf("%+v: %v say so, and the one that has restarted has %+v", c, said, r)
+			}
+		}
+		if saved != &files["usual"][0] {
+			t.Errorf("%+v: the size was saved again, though the network has not grown", c)
+		}
+		net.Restore(nth(c.side), town[0])
+		if said := cutOff(net, time.Minute); len(said) > 0 {
+			t.Errorf("%+v: %v, after the repair", c, said)
+		}
+	}
+}
+
+func TestANodeThatDidNotCheckDoesNotDateACutByItsNextCheck(t *testing.T) {
+	links, town := withHamlet(3, 4, 10_000)
+	net := settled(t, 1, links...)
+	cutOff(net, 15*time.Second)
+	net.Cut(nth(3), town[0])
+	net.Run(10 * time.Minute)
+	if said, r := cutOff(net, 10*time.Second), net.Node(town[1]).Status().Reach; !slices.Equal(said, town) || !r.OrEarlier {
+		t.Errorf("%v say so, and one has %+v", said, r)
+	}
+}
+
 // BenchmarkSweep asks a whole coast from its first name, of which VOLTMESH_NODES gives the size. Then a tenth of the nodes are off.
 func BenchmarkSweep(b *testing.B) {
 	nodes, _ := strconv.Atoi(os.Getenv("VOLTMESH_NODES"))

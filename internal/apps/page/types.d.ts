@@ -57,6 +57,7 @@ export interface Status {
   version: string;
   uptime_s: number;
   cut_off_s: number;
+  cut_off_earlier?: boolean;
   friends: Link[];
   warnings: { code: string; text: string }[];
   backups?: { at: string; by: string; from: string; friends: number }[];

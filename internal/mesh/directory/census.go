@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"time"
 
 	"harborline.example/voltmesh/internal/mesh/relay"
@@ -19,12 +20,21 @@ const (
 	censusShare = 200 // of a slow way
 	// A network that stays small for this long has shrunk.
 	usualMemory = 30 * 24 * time.Hour
+	// A count that has not been renewed for this long says nothing of the present.
+	countLife = 3 * censusGap
+
+	// usualFile lets a node that restarts in a town that is cut off say so. It is written when the network's size changes notably.
+	usualFile = "usual"
+	// After a start, fields take up to this long to show all that is in reach.
+	fieldsFill = time.Minute
 )
 
 // Reach is about how many nodes are joined to this one. It is the zero value if the node cannot tell.
 type Reach struct {
 	Nodes, Usual int
 	CutAt        time.Duration // about when it was cut off, if it is
+	// OrEarlier says that the node did not see the cut begin, as when it was off.
+	OrEarlier bool
 }
 
 // CutOff reports whether most of the network is out of reach.
@@ -35,6 +45,18 @@ type census struct {
 	fields             uint64 // a digest
 	changedAt, askedAt time.Duration
 	asked              wire.ID // the landmark that has yet to answer
+	countedAt          time.Duration
+	wholeUntil         time.Duration // a cut that is found by then was seen to begin
+	saved              int           // of Usual
+	recallAt           time.Duration // when that counts
+}
+
+func (d *Directory) resumeCensus(now time.Duration) {
+	in := wire.NewReader(d.cache.Load(usualFile))
+	if usual := in.Int(largestSize); in.Close() == nil {
+		d.census.saved = usual
+	}
+	d.census.recallAt = now + fieldsFill
 }
 
 // Reach is what CheckReach has last found.
@@ -46,11 +68,14 @@ func (d *Directory) CheckReach(now time.Duration) {
 	if fields := d.digest + uint64(d.relay.Fields.Len()); fields != c.fields {
 		c.fields, c.changedAt = fields, now
 	}
+	if c.recall(now); now >= c.countedAt+countLife {
+		c.Nodes = 0
+	}
 	switch {
 	case d.inStub(): // slow radios lead out, and it hears only a few landmarks
 		c.Nodes = 0
 	case len(d.landmarks) >= sizeSample:
-		c.note(now, int(estimateSize(d.landmarks)))
+		d.noteReach(now, int(estimateSize(d.landmarks)))
 	case len(near) == 0:
 	case now >= c.askedAt+d.airtime(near[0], censusBytes*censusShare) && (c.askedAt < c.changedAt+booksFollow || now >= c.askedAt+censusGap):
 		if c.asked == near[0] { // it may run v0.6
@@ -61,19 +86,34 @@ func (d *Directory) CheckReach(now time.Duration) {
 	}
 }
 
-func (c *census) note(now time.Duration, reached int) {
-	if !c.CutOff() { // if it now is, that most likely began as the fields changed
-		c.CutAt = max(c.changedAt, now-booksFollow)
+// recall lets the saved size count, once the fields have had time to fill.
+func (c *census) recall(now time.Duration) {
+	if now >= c.recallAt {
+		c.Usual, c.recallAt = max(c.Usual, c.saved), wire.Never
+	}
+}
+
+func (d *Directory) noteReach(now time.Duration, reached int) {
+	c := &d.census
+	if c.countedAt = now; !c.CutOff() { // if it now is, that most likely began as the fields changed
+		c.CutAt, c.OrEarlier = max(c.changedAt, now-booksFollow), now >= c.wholeUntil
 	}
 	if c.Nodes = reached; reached > c.Usual || now >= c.CutAt+usualMemory {
 		c.Usual = reached
+	}
+	if !c.CutOff() && 2*reached > c.saved {
+		c.wholeUntil = now + censusGap + booksFollow
+	}
+	if grown := float64(c.Usual) > notableGrowth*float64(c.saved); grown || c.recallAt == wire.Never && c.Usual < c.saved {
+		c.saved = c.Usual
+		d.cache.Save(usualFile, binary.AppendUvarint(nil, uint64(c.saved)))
 	}
 }
 
 func (d *Directory) hearCount(now time.Duration, m message) {
 	if c := &d.census; m.subject == c.asked && m.number > 0 {
 		c.asked = 0
-		c.note(now, int(min(m.number, largestSize)))
+		d.noteReach(now, int(min(m.number, largestSize)))
 	}
 }
 

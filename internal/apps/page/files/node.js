@@ -18,10 +18,11 @@ const toNode = (label) => make("a", { href: "#/node" }, label);
 /**
  * Goes by this device's clock, since the node may have none.
  * @param {number} seconds
+ * @param {boolean} [orEarlier]
  */
-function cutOff(seconds) {
+function cutOff(seconds, orEarlier) {
   const since = new Date(Date.now() - 1000 * seconds).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-  return `Cut off from most of the network since ${since}. Mail to homes near by still flows, and other mail waits.`;
+  return `Cut off from most of the network since ${since}${orEarlier ? " or earlier" : ""}. Mail to homes near by still flows, and other mail waits.`;
 }
 
 /**
@@ -29,11 +30,11 @@ function cutOff(seconds) {
  * @param {Status} status
  * @returns {[string, ...Node[]]}
  */
-function worry({ warnings, friends, cut_off_s, mail: { closed } }) {
+function worry({ warnings, friends, cut_off_s, cut_off_earlier, mail: { closed } }) {
   const awaited = closed?.behind && !closed.cloned ? closed.waiting_for.map(({ name }) => name) : [];
   const texts = warnings.map(({ code, text }) => {
     if (code === "no_link" && friends.length === 0) return "This node has no friends yet. Add one under Friends.";
-    if (code === "cut_off") return cutOff(cut_off_s);
+    if (code === "cut_off") return cutOff(cut_off_s, cut_off_earlier);
     if (code !== "catching_up" || awaited.length === 0) return explain(text);
     if (closed?.half_open) return `New mail flows, but older mail is missing until this node hears from ${awaited.join(", ")}.`;
     return `Mail has stopped: this node's disk is new, old or damaged, and it must first hear from ${awaited.join(", ")}.`;
