@@ -17,6 +17,11 @@ test("a town that is cut off says since when, and the office's picture shows it"
   await kill("bridge");
   await see(page, "#warnings", /Cut off from most of the network since .*\d:\d\d/);
   await inspect(page, "cut-off");
+  // A real restart would say this only after a minute.
+  const status = JSON.parse(await voltmesh("cape-2", ["status", "--json"]));
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, cut_off_earlier: true } }));
+  await see(page, "#warnings", / or earlier\. Mail/);
+  await page.unroute("**/v1/status");
 
   const folder = await mkdtemp(join(tmpdir(), "health-"));
   t.after(() => rm(folder, { recursive: true }));
