@@ -28,8 +28,9 @@ func (fs *Friends) SetMedium(now time.Duration, name identity.Name, m Medium) {
 	if f == nil {
 		return
 	}
-	if m.Wait > f.mediumWait && f.owes() && f.retryAt > now {
-		f.retryAt += m.Wait - f.mediumWait
+	// The wait rises with each burst of frames and then fades. If every rise counted, a channel in use would put a retry off for good.
+	if m.Wait > f.allowedWait && f.owes() && f.retryAt > now {
+		f.retryAt, f.allowedWait = f.retryAt+m.Wait-f.allowedWait, m.Wait
 	}
 	if f.shared, f.mediumWait = m.Shared, m.Wait; m.Untried {
 		f.dialledAt = wire.Never

@@ -34,3 +34,18 @@ func TestWhichAnswerEndsAStartOnASharedChannel(t *testing.T) {
 		}
 	}
 }
+
+func TestAChannelThatIsBusyNowAndThenPutsARetryOffOnlyOnce(t *testing.T) {
+	const longestWait = time.Minute
+	fs := &Friends{}
+	f := fs.roster.add(0, "friend")
+	f.up, f.kbitPerS = true, 5
+	f.moved(0)
+	want := f.retryAt + longestWait
+	for now := time.Duration(0); now < want; now += time.Second {
+		fs.SetMedium(now, "friend", Medium{Shared: true, Wait: longestWait - now%(20*time.Second)})
+	}
+	if f.retryAt != want {
+		t.Errorf("a lost copy goes again at %s, and not at %s", f.retryAt, want)
+	}
+}
