@@ -39,11 +39,19 @@ type shortTags struct {
 
 // tagFormFor is short if the peer takes that, and either end knows that the way is thin. A silent one may take none any more.
 func (s *Service) tagFormFor(now time.Duration, p *peer) (f tagForm) {
+	if !s.mayUseShortTags(now) {
+		return f
+	}
 	t := &p.tags
 	f.thin = s.Tightest().Thin >= field.VeryThin && s.relay.Limit(p.address).Thin >= field.VeryThin
 	f.short = now < t.theirsUntil && p.silences == 0 && (t.theirs.thin || t.theirs.short && f.thin)
 	t.taken = t.taken || f.thin || f.short
 	return f
+}
+
+// mayUseShortTags is false for a while after a wrong one. Its sender could use up the tries that every answer would need.
+func (s *Service) mayUseShortTags(now time.Duration) bool {
+	return s.wrongTagsUntil == 0 || now >= s.wrongTagsUntil+shortTagsFor
 }
 
 // sealShort appends to a datagram's front.

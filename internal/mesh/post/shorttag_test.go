@@ -74,3 +74,28 @@ func TestAPeerThatHasNotAskedLatelyGetsLongTags(t *testing.T) {
 		t.Error("tags stay short on a way that neither end finds thin")
 	}
 }
+
+func TestANodeThatGetsWrongTagsIsAnsweredWithLongOnes(t *testing.T) {
+	home, clinic, p := acquainted()
+	clinic.take(p)
+	clinic.peers.get(home.id).tags.theirs.thin = true
+	if !clinic.tagFormFor(0, clinic.peers.get(home.id)).short {
+		t.Fatal("its tags are long from the start")
+	}
+	guess := home.seal(clinic, "guess", false)
+	guess.Payload[len(guess.Payload)-1]++
+	for range wrongTagBurst {
+		clinic.take(guess)
+	}
+	if form := clinic.tagFormFor(0, clinic.peers.get(home.id)); form != (tagForm{}) {
+		t.Fatalf("with no tries left, it seals with %+v", form)
+	}
+	home.take(clinic.seal(home, "is there more?", false))
+	clinic.got = nil
+	if clinic.take(home.seal(clinic, "no", false)); len(clinic.got) != 1 {
+		t.Fatal("the answer did not get through")
+	}
+	if later := shortTagsFor + time.Minute; !clinic.mayUseShortTags(later) {
+		t.Error("tags stay long for good")
+	}
+}
