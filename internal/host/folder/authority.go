@@ -2,7 +2,6 @@ package folder
 
 import (
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -182,33 +181,4 @@ func issued(dir string) (members []identity.Membership, _ error) {
 	}
 	sorts.By(members, func(a, b identity.Membership) int { return cmp.Compare(a.Certificate.Name, b.Certificate.Name) })
 	return members, nil
-}
-
-// readNetwork reads no key. So only a volunteer's folder gives the authority's.
-func readNetwork(dir string) (a authority, err error) {
-	path := filepath.Join(dir, networkFile)
-	text, err := ReadText(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return a, missing(`there is no authority in %s: run "voltmesh network create NAME", or name its folder with --dir`, dir)
-	}
-	if err != nil {
-		return a, err
-	}
-	tables, err := parseTables(path, text)
-	if err != nil {
-		return a, err
-	}
-	if len(tables) > 1 {
-		return a, tables[1].errorAt(tables[1].firstLine, "unknown section %.80q", tables[1].name)
-	}
-	var key []byte
-	err = tables[0].read(
-		setting{"version", required, number(checkVersion, new(int))},
-		setting{"name", required, quoted(identity.ParseName, &a.network.Name)},
-		setting{"authority", optional, quoted(hex.DecodeString, &key)},
-		setting{"delegation", optional, quoted(identity.ParseDecree, &a.delegation)},
-	)
-	copy(a.network.Authority[:], key)
-	a.dir = dir
-	return a, err
 }

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -70,38 +69,4 @@ func AnnouncePermit(dir string, p identity.Permit) error {
 		}
 		return old, nil
 	})
-}
-
-// Allow returns the permit that gives a name's present keys the right to send bulletins, or that takes it away.
-// A repeated gift gets the same permit, since a new one would end the name's bulletins. To take the right away always makes
-// a new one, since an authority that has gone back to a backup does not know what it gave since.
-func Allow(dir string, name identity.Name, bulletins bool) (permit identity.Permit, _ error) {
-	a, err := openAuthority(dir)
-	if err != nil {
-		return permit, err
-	}
-	err = editing(dir, func() error {
-		history, err := a.history(name)
-		if err != nil {
-			return err
-		}
-		var keys identity.PublicKeys
-		if last := history[len(history)-1]; bulletins && last.Revokes() {
-			return fmt.Errorf("%s is revoked", name)
-		} else if bulletins {
-			keys = last.Keys
-		}
-		list, err := Permits(dir)
-		if permit = permitOf(list, name); err != nil || bulletins && permit.Keys == keys {
-			return err
-		}
-		// The time of day keeps the order if the authority has gone back to a backup.
-		permit = identity.IssuePermit(a.keys, name, keys, max(permit.Serial+1, uint64(time.Now().Unix())))
-		text, err := withPermit(list, permit)
-		if err != nil {
-			return err
-		}
-		return Save(permitsIn(dir).Path, string(text))
-	})
-	return permit, err
 }

@@ -84,29 +84,3 @@ func mayHaveGiven(decrees *identity.Notices, name identity.Name) (identity.Deleg
 func inOffice(decrees *identity.Notices) []identity.Delegation {
 	return slices.DeleteFunc(slices.Clone(decrees.Delegations()), decrees.Withdrawn)
 }
-
-// AllowHealth returns the decree that lets a name's present keys ask how nodes are, or that takes the right away.
-// It returns the zero value for a name that never had a right to lose.
-func AllowHealth(dir string, name identity.Name, allowed bool) (decree identity.Decree, _ error) {
-	a, err := openAuthority(dir)
-	if err != nil {
-		return decree, err
-	}
-	err = editing(dir, func() error {
-		history, err := a.history(name)
-		if err != nil {
-			return err
-		}
-		last, key := history[len(history)-1], ""
-		if allowed && last.Revokes() {
-			return fmt.Errorf("%s is revoked", name)
-		} else if allowed {
-			key = string(last.Keys.Exchange[:])
-		} else if set, err := a.decrees(); err != nil || set.Decree(identity.HealthDecree, string(name)) == decree {
-			return err
-		}
-		decree, err = a.decree(identity.HealthDecree, string(name), key)
-		return err
-	})
-	return decree, err
-}

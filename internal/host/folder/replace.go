@@ -17,68 +17,6 @@ import (
 // Beside a name's first certificate lie all the notices that were issued for it, oldest first. Each is saved before it is printed.
 const noticesExt = ".notices"
 
-// An authority is one whose folder has been read, or a volunteer.
-type authority struct {
-	dir        string
-	keys       identity.Keys
-	network    identity.Network
-	delegation identity.Decree // a volunteer's
-}
-
-func (a authority) isVolunteer() bool { return a.delegation != identity.Decree{} }
-
-// openAuthority refuses a volunteer's folder.
-func openAuthority(dir string) (authority, error) {
-	a, err := openIssuer(dir)
-	if err == nil && a.isVolunteer() {
-		err = fmt.Errorf("%s is a volunteer's folder, which can only enroll new names and list them: ask the authority", dir)
-	}
-	return a, err
-}
-
-func openIssuer(dir string) (a authority, err error) {
-	if a, err = readNetwork(dir); err != nil {
-		return a, err
-	}
-	if a.isVolunteer() {
-		seed, err := readKey(filepath.Join(dir, volunteerKeyFile))
-		a.keys = identity.NewKeys(seed)
-		if d, _ := a.delegation.Delegation(); err == nil && (d.Key != a.keys.Public().Verify || !a.delegation.IssuedBy(a.network.Authority)) {
-			err = fmt.Errorf("%s and %s in %s do not belong together: copy the volunteer's folder again", volunteerKeyFile, networkFile, dir)
-		}
-		return a, err
-	}
-	seed, err := readKey(filepath.Join(dir, authorityKeyFile))
-	a.keys = identity.NewKeys(seed)
-	a.network.Authority = a.keys.Public().Verify
-	if err != nil {
-		return a, err
-	}
-	return a, a.checkKey()
-}
-
-// checkKey looks for a certificate that the key has issued. Any 32 bytes are a key, so damage would make another authority.
-func (a authority) checkKey() (mismatch error) {
-	issued, err := os.Open(filepath.Join(a.dir, issuedDir))
-	if err != nil {
-		return nil // each command says what that means for it
-	}
-	defer issued.Close()
-	for {
-		files, err := issued.ReadDir(1)
-		if err != nil {
-			return mismatch
-		}
-		path := filepath.Join(issued.Name(), files[0].Name())
-		text, _ := ReadText(path)
-		if m, err := identity.ParseMembership(text); err == nil && m.Network.Authority == a.network.Authority {
-			return nil
-		} else if err == nil {
-			mismatch = fmt.Errorf("%s was not issued with the key in %s: that is damaged or another's, so restore it from a backup", path, authorityKeyFile)
-		}
-	}
-}
-
 func issuedPath(dir string, name identity.Name, ext string) string {
 	return filepath.Join(dir, issuedDir, name.ID().String()+ext)
 }
@@ -143,14 +81,10 @@ func (a authority) issue(history []identity.Notice, notice identity.Notice, afte
 
 // Replace gives a name that is taken or revoked to the keys of a request. Keys that have lost it never get it back.
 // The same request gets the same certificate again.
-func Replace(dir string, request identity.Request) (identity.Membership, error) {
-	a, err := openAuthority(dir)
-	if err != nil {
-		return identity.Membership{}, err
-	}
+func Replace(dir string, request identity.Request) (m identity.Membership, _ error) {
 	name, keys := request.Name(), request.Keys()
-	m := identity.Membership{Network: a.network, Certificate: identity.Issue(a.keys, name, keys)}
-	err = editing(dir, func() error {
+	err := asAuthority(dir, func(a authority) error {
+		m = a.certify(request)
 		if given, err := a.replaceUnlisted(&m); given || err != nil {
 			return err
 		}
@@ -200,11 +134,7 @@ func (a authority) replaceUnlisted(m *identity.Membership) (given bool, _ error)
 // to a backup must be told the generation that nodes have reached, and their latest date if its clock is behind that.
 // A repeat has a new date, since the authority may have forgotten keys that it gave in between.
 func Revoke(dir string, name identity.Name, reached identity.Generation, after uint64) (notice identity.Notice, _ error) {
-	a, err := openAuthority(dir)
-	if err != nil {
-		return notice, err
-	}
-	err = editing(dir, func() error {
+	err := asAuthority(dir, func(a authority) error {
 		history, err := a.history(name)
 		if err != nil {
 			return err

@@ -14,11 +14,7 @@ import (
 
 // SetRole returns the decree that gives a role to those nodes, in that order. With none, it ends the role, whose name stays taken.
 func SetRole(dir string, name identity.Name, members []identity.Name) (decree identity.Decree, _ error) {
-	a, err := openAuthority(dir)
-	if err != nil {
-		return decree, err
-	}
-	err = editing(dir, func() error {
+	err := asAuthority(dir, func(a authority) error {
 		decrees, err := a.decrees()
 		if err != nil {
 			return err
