@@ -23,6 +23,9 @@ func muteCommand() *cobra.Command {
 			return err
 		}
 		if len(args) == 1 {
+			if _, _, err := mail.ParseAddress(args[0]); err != nil {
+				return err
+			}
 			if err = c.Mute(ctx, args[0]); err == nil {
 				note("Its mail still arrives and is counted, but does not ring, even if it is urgent or asks for help.")
 			}

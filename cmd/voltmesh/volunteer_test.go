@@ -55,6 +55,7 @@ func TestSetsOfNamesCannotOverlap(t *testing.T) {
 	}
 	authority.refuses("--import", "network", "revoke", "cape-1")
 	authority.refuses("no certificate", "network", "list", "--import", saved(t, "cape-1\n"))
+	authority.refuses(":3: the certificate of cape-2 is missing", "network", "list", "--import", saved(t, list+"\ncape-2\n"))
 	newAuthority(t).refuses("is of the network", "network", "list", "--import", saved(t, list))
 	for range 2 {
 		authority.do("network", "list", "--import", saved(t, "\ufeffMy homes:\r\n"+strings.ReplaceAll(list, "\n", "\r\n")))

@@ -1,14 +1,18 @@
 package lists
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"harborline.example/voltmesh/internal/identity"
 )
 
 // Towns gives a town to each of the names that ParseList has found in a text. That is the name's cell in a column called
-// "town". Without one it is the name's beginning, up to the first hyphen at which the list's names differ, as in "cape-*".
+// "town", in whatever case it is typed. Without one it is the name's beginning, up to the first hyphen at which the list's
+// names differ, as in "cape-*".
 func Towns(text string, names []identity.Name) map[string]string {
 	shared := string(names[0])
 	for _, name := range names {
@@ -43,10 +47,14 @@ func townColumn(text string) map[string]string {
 		return towns
 	}
 	rows, _ := newReader(text, t.comma).ReadAll()
+	spellings := map[string]string{} // the first of each town
 	for _, cells := range rows {
 		if max(column, t.column) < len(cells) {
 			name, _ := identity.ParseName(unquote(cells[t.column]))
-			towns[string(name)] = unquote(cells[column])
+			town := unquote(cells[column])
+			plain := strings.ToLower(strings.Join(strings.Fields(strings.TrimRight(norm.NFKD.String(town), ".")), " "))
+			spellings[plain] = cmp.Or(spellings[plain], town)
+			towns[string(name)] = spellings[plain]
 		}
 	}
 	return towns

@@ -30,7 +30,7 @@ func Import(dir, file, text string, withdrawn bool) (listed, added int, _ error)
 				faults = append(faults, fmt.Errorf("%s:%d: %w", file, found.Line, err))
 			}
 		}
-		if len(faults) > 0 {
+		if faults = append(faults, uncertified(file, text, list)...); len(faults) > 0 {
 			return refuseAll("nothing was imported", faults)
 		} else if len(list) == 0 && strings.TrimSpace(text) != "" {
 			return fmt.Errorf(`%s has no certificate: give all that "voltmesh network list" prints in the volunteer's folder, with the lines that begin with #`, file)
@@ -40,6 +40,32 @@ func Import(dir, file, text string, withdrawn bool) (listed, added int, _ error)
 		return saveTogether(filepath.Join(dir, issuedDir), unsaved)
 	})
 	return len(list), len(unsaved), err
+}
+
+// uncertified finds a volunteer's names that have lost their certificates, as in a list that was cut short. A withdrawal would shut those out.
+func uncertified(file, text string, list []identity.Found[identity.Membership]) (faults []error) {
+	certified, sets := map[identity.Name]bool{}, map[identity.Prefix]bool{}
+	for _, found := range list {
+		if found.Err != nil {
+			return nil // that may be the one
+		}
+		if d, delegated := found.Value.Delegation.Delegation(); delegated {
+			certified[found.Value.Certificate.Name], sets[d.Names] = true, true
+		}
+	}
+	for i, line := range strings.Split(text, "\n") {
+		name, err := identity.ParseName(strings.TrimSpace(line))
+		if err != nil || certified[name] || !strings.Contains(string(name), "-") { // the end of a wrapped certificate has no hyphen
+			continue
+		}
+		for names := range sets {
+			if names.Covers(name) {
+				faults = append(faults, fmt.Errorf("%s:%d: the certificate of %s is missing: copy all of the list again", file, i+1, name))
+				break
+			}
+		}
+	}
+	return faults
 }
 
 func (a authority) importOne(set *identity.Notices, m identity.Membership, withdrawn bool, unsaved map[string]string) error {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -47,6 +48,9 @@ type friendEntry struct {
 }
 
 func noNode(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, SetupFile)); err == nil {
+		return missing(`the node in %s waits to be set up from its page: "voltmesh setup" prints the link, or else run "voltmesh init NAME"`, dir)
+	}
 	return missing(`there is no node in %s: run "voltmesh init NAME" or "voltmesh setup", or name the node's folder with --dir`, dir)
 }
 
