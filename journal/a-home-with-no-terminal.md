@@ -14,6 +14,8 @@ A restored node fetched its mail from friends that its backup lacked, and then d
 A friend that the log has and the settings lack was either made after the backup, or deleted by hand before a lost disk. The log cannot tell which.
 Its own sign of a restore ends with the catch-up, so a kill just then would lose the friends. So a restore leaves `restored.friends` in the folder until they are back. That is a marker file, but of a fact about the folder.
 
+`setup.overheard` and `setup.watched` cannot go into the log either. They are written before the node has a store, and must refuse a backup while the log is closed.
+
 Friends come back only once the node is whole, as an absent one may know of a removal. So one that can be reached only at its logged address must be added by card, or given up.
 
 The setup's token may make a backup, since such a home has no other. A watcher who has once seen it without TLS could then ask with TLS, so such a token is refused for good.
