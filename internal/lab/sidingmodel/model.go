@@ -5,7 +5,7 @@
 // and with it one record or all the latest.
 package sidingmodel
 
-import "hash/maphash"
+import "harborline.example/voltmesh/internal/lab/explore"
 
 // A rule is one that a run may do without.
 type rule int
@@ -73,7 +73,7 @@ type run struct {
 
 type model struct {
 	run
-	visit func(s state, broken string)
+	visit func(s *state, broken string)
 }
 
 // pending reports whether a number is the latest of a message that has no outcome.
@@ -115,10 +115,12 @@ func (m *model) hearLast(s *state) {
 }
 
 func (m *model) steps(s state) {
+	var next state
 	step := func(possible bool, change func(*state)) {
-		if next := s; possible {
+		if possible {
+			next = s
 			change(&next)
-			m.visit(next, judge(&s, &next))
+			m.visit(&next, judge(&s, &next))
 		}
 	}
 	var firstAside, lastHers, lastLeft, previous, oldest uint8
@@ -224,21 +226,7 @@ func judge(before, s *state) (broken string) {
 	return ""
 }
 
-// check returns the first promise that is broken, if any.
-func (r run) check() (states int, broken string) {
-	seed, seen, stack := maphash.MakeSeed(), map[uint64]bool{}, []state{{}}
-	m := model{r, func(s state, wrong string) {
-		if broken == "" {
-			broken = wrong
-		}
-		if h := maphash.Comparable(seed, s); !seen[h] {
-			seen[h], stack = true, append(stack, s)
-		}
-	}}
-	for len(stack) > 0 && broken == "" {
-		s := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		m.steps(s)
-	}
-	return len(seen), broken
+// check has room for 2^bits states, and returns the first promise that is broken, if any.
+func (r run) check(bits int) (states int64, broken string) {
+	return explore.FirstBroken(bits, func(s state, visit func(*state, string)) { (&model{r, visit}).steps(s) })
 }
