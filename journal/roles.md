@@ -30,18 +30,47 @@ The 1 s of patience keeps one lost packet from sending a letter to the second me
 
 ## After a lost disk
 
-A letter whose later records may be lost could be with any member. To send it again after all have barred it breaks the order, as the model shows: a later letter, of which nothing is left, may have arrived.
-It could go if no member has taken anything later. But it would hold up all new mail to the role while one member is off, which is just what a flood brings. So it fails at once, and the poll finds its true outcome.
+A letter whose later records may be lost could be with any member, so all are asked. It goes on under a new number, and that could put it behind a later letter.
+
+| Option | Result |
+|---|---|
+| Fail it at once | The first build. One friend's restart around the loss was enough, and 1,702 of 35,968 letters failed early in 600 simulated seeds. |
+| Keep its number, and let the member's own rule keep the order | Only reasoned. A letter that waited behind others has a lower number than earlier ones that moved, so that rule would put it first. |
+| Hold new mail until all members have answered | Only reasoned. It stops the role while one member is off, which is just what a flood brings. |
+| **It goes on if nothing later can have reached a member, and new mail waits 5 s for that** | Chosen. In the same seeds 1 failed early, 438 were passed, and 520 more arrived. |
+
+My first rules were that no member's last may be above the letter's number, and no later letter be with a member. The model broke them twice, each time with a later letter that was still on its way:
+one that was in doubt too, so all those are asked about before any goes; and one whose member then lost its history, so such a member gets none.
+A passed letter stays pending, as one that a half-open node has passed does. It could still go to a member that has nothing later, which is a known issue.
 
 A first build made every keyed letter of a replaced clinic wait for all members. Keys with the node's stamp ended that.
 
-## The limit: an image of the sender
+## An image of the sender
+
+Any start may be one from an image, and the friends that would show it may be off. With the member that had the letter in reach, two members got it in 3 of 3 seeds.
+So a roll call comes before a letter of an earlier run moves or leaves. It also comes before a key's letter, until every friend has answered.
+
+The call needs no new question. A member's last is in every answer. If the log lacks it, the node knows that it is on an image. If it is the letter's own number, the letter stays.
+
+| Option | Result |
+|---|---|
+| Wait for every member, or else every friend | No double at all. But after a power cut that one friend and one member do not outlast, waiting mail never goes, against the promise of 30 s. |
+| Ask about each letter by its tag | Only reasoned. It is a poll for each letter, and is no surer. |
+| Put the boot into the key's stamp, so that the page's keys need no call | Not built. The stamp would change at each restart, and the page makes an alert's second key from it. |
+| **One call for all letters, which ends 2 to 10 s after the first answer** | Chosen. With a friend and a member off since the start, a key's letter takes 3.1 s in the simulator, and one with no key 1.07 s. |
+
+A fixed 2 s was a wrong guess: the queue of a replayed letter waits up to 10 s for a friend to time it, and so the member that had the letter was not even asked. A member now gets 10 s more until it has missed an answer.
+
+**The limit** has two histories.
 
 1. The sender accepts a letter while all members are off, and is switched off. It returns beside friend A and the first member. Friend B and the second member have drowned.
 2. The same, but an image was made before it was switched off. It ran on while A was off, sent the letter to the second member with a copy at B, and was put back from the image.
 
-Its disk, A and the first member are the same in both. In the first history the letter must go, as a path is up and each end has a friend. In the second it must not. Keeping more does not help, as only B and the second member saw anything.
-To wait for every friend or member after each restart would stop the role's mail in most storms, and an image whose `data/` is emptied is safe. So it goes. `TestLimitAnImageSendsALetterToAnotherMember` plays it. Nobody else has tried to refute this.
+Its disk, A and the first member are the same in both, and nobody else answers. In the first history the letter must go within 30 s, as a path is up and each end has a friend. So a wait is wrong there, and so is a failure.
+In the second it must not go. Keeping more does not help, as only B and the second member saw anything. A member that answers only after the call is silent for that purpose, and a longer call would only move that edge.
+So it goes, and an image whose `data/` is emptied is safe. `TestLimitAnImageSendsALetterToAnotherMember` plays it. A second reader (a model) refuted the earlier form, which had the second member in reach, and failed to refute this one.
+
+A repeated key gets no call once all the friends that the image lists have answered. A friend that was made after the image could be the only one that knows. A call for each such letter would cost 2 s whenever any member is off.
 
 ## Wrong guesses
 
@@ -49,7 +78,7 @@ To wait for every friend or member after each restart would stop the role's mail
 - **A full member says so when asked.** It did only once a letter was waiting there, which had then left and could not move. Answers now carry `NoSpace`. That was simpler than to call a letter back, and works for a disk that cannot write a refusal. So no letter moves on after an `expired`, though the rules allow it.
 - **Records that turn up late put every earlier letter in doubt.** That failed letters early which were accepted after the loss, in 2 of about 1,000 seeds. Only a letter that is itself late is in doubt, or one from before a fork.
 - **Letters that fail together disturb no others.** Over 32 of them after a loss pushed an older name out of a cursor, and that letter was listed as unconfirmed twice. Any such burst could do it. A cursor that has seen lost records now keeps its older names.
-- **The judge of other mail can ignore the role's.** A role's letter that is under way or unread at a member's loss holds up its sender's other mail there, as any letter does. In 1,500 seeds, 12 floods then had late mail. I traced one of those, and one later seed, to this. The search now drops those for just such pairs.
+- **The judge of other mail can ignore the role's.** A role's letter that is under way or unread at a member's loss holds up its sender's other mail there, as any letter does. In 1,500 seeds, 12 floods then had late mail. I traced one of those, and one later seed, to this. The search dropped lateness for such a pair for the whole run, which was too wide. The checker is now given those letters, and owes a half-open member's mail from when each is settled and read.
 
 ## The search
 
@@ -66,8 +95,3 @@ Seven seeds broke a promise about other mail. Four gave too low an age, of which
 Roles would have added about 40 methods to `Outbox`, which had 248 even without them. Sixteen types now have the state and the methods of one job each, and 96 are left.
 A program that knew the types moved them, so it could be run again on others' changes. The traces of 48 to 200 seeds over eight aims were the same byte for byte, on three bases.
 Each type still reaches the others through the outbox, so the jobs are named but not sealed. `queue` still has over 100 methods. A letter's booleans got no named states: `left` does not imply `bound`, so that is no mechanical change.
-
-## A second reading
-
-The image's two histories stand only while the member that has the letter is out of reach. With it in reach, two members got the letter in 3 of 3 seeds, and asking would have told the histories apart. That and the early failure after a lost disk are now known issues.
-The search's allowance for rows that a role's letter may hold up no longer covers mail that never arrives. It still covers the pair for the whole run, which is wider than it should be.

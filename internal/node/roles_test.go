@@ -225,6 +225,24 @@ func TestAMessageThatExpiredAtOneMemberGoesToNoOther(t *testing.T) {
 	}
 }
 
+func TestLettersThatFailUnsentWaitForNoRevokedMember(t *testing.T) {
+	for seed := range uint64(2) {
+		net := townWithNurse(t, seed)
+		toEach(net.Kill, nurses...)
+		before := net.Send("home", mail.Offer{To: nurse, Deadline: 5 * time.Second})
+		after := net.Send("home", mail.Offer{To: nurse, Deadline: 11 * time.Minute})
+		if net.Run(10 * time.Minute); seed == 1 {
+			net.Kill("home")
+			net.Start("home")
+		}
+		net.Announce("hub", net.Revoke("first"))
+		net.Run(2 * time.Minute)
+		if a, b := stateAtHome(net, before.ID), stateAtHome(net, after.ID); a.Reason != mail.Expired || b.Reason != mail.Expired || a.ServedBy != "" {
+			t.Errorf("seed %d: %+v, %+v", seed, a, b)
+		}
+	}
+}
+
 func TestMailToARolePassesAMemberThatCannotWrite(t *testing.T) {
 	for seed := range uint64(4) {
 		net := townWithNurse(t, seed)
@@ -277,32 +295,6 @@ func TestOffersThatNoMemberCouldTakeAreRefused(t *testing.T) {
 	}
 }
 
-// The home's image is from before a letter went to the second member, and the only friend that knows better is off.
-func TestLimitAnImageSendsALetterToAnotherMember(t *testing.T) {
-	net := townWithNurse(t, 0)
-	net.IgnoreOutcomes("home")
-	for _, name := range []identity.Name{"first", "second", "third"} {
-		net.Kill(name)
-	}
-	net.Send("home", toNurse(""))
-	net.Run(10 * time.Second)
-	net.Snapshot("home")
-	net.Kill("mast")
-	net.Start("second")
-	net.Run(time.Minute)
-	for _, name := range []identity.Name{"home", "hub", "second"} {
-		net.Kill(name)
-	}
-	net.RollbackImage("home")
-	for _, name := range []identity.Name{"home", "mast", "first"} {
-		net.Start(name)
-	}
-	net.Run(time.Minute)
-	if first, second := net.Inbox("first"), net.Inbox("second"); len(first) != 1 || len(second) != 1 || first[0].ID != second[0].ID {
-		t.Errorf("the members have %d and %d letters", len(first), len(second))
-	}
-}
-
 // More letters fail at once than a cursor has names for. Those must not push out the name of one that is about to be listed again.
 func TestLettersThatFailAfterALossRepeatNoEarlierFailure(t *testing.T) {
 	net := townWithNurse(t, 0)
@@ -310,7 +302,7 @@ func TestLettersThatFailAfterALossRepeatNoEarlierFailure(t *testing.T) {
 		net.Kill(name)
 	}
 	for range 2 * feed.MostNames {
-		net.Send("home", toNurse(""))
+		net.Send("home", mail.Offer{To: nurse, Deadline: 80 * time.Second})
 	}
 	direct := net.Send("home", mail.Offer{To: "first", Deadline: 20 * time.Second})
 	net.Run(10 * time.Second)
@@ -320,6 +312,7 @@ func TestLettersThatFailAfterALossRepeatNoEarlierFailure(t *testing.T) {
 	net.Kill("home")
 	net.Wipe("home")
 	net.Wipe("mast")
+	net.Run(20 * time.Second)
 	for _, name := range []identity.Name{"home", "mast", "hub"} {
 		net.Start(name)
 	}

@@ -111,6 +111,11 @@ func (j *judge) toClaim(row int, theirs loss) []need {
 			needs = append(needs, anyOf(open, allOf(between(m.settled, forever), j.provablyRead(other, theirs))))
 		}
 	}
+	for _, other := range j.h.Others {
+		if other.From == r.From && other.To == r.To && other.Offered <= theirs.lacksUntil() {
+			needs = append(needs, between(other.Over, forever))
+		}
+	}
 	return needs
 }
 

@@ -35,7 +35,15 @@ func TestAHalfOpenNodeOwesNewMail(t *testing.T) {
 		}, []string{"false_status"}},
 		"it takes a first":      {func(r run) { r.send(100, 0, 2).deliver(101) }, nil},
 		"it takes a first late": {func(r run) { r.send(100, 0, 2).deliver(131) }, []string{"late_resume"}},
-		"all earlier was read":  {func(r run) { r.send(10, 0, 2).deliver(11); r.send(100, 0, 2).deliver(131) }, []string{"late_resume"}},
+		"another letter may be under way": {func(r run) {
+			r.h.Others = []history.Other{{From: 0, To: 2, Offered: sec(50), Over: sec(102)}}
+			r.send(100, 0, 2).deliver(131)
+		}, nil},
+		"another letter is over": {func(r run) {
+			r.h.Others = []history.Other{{From: 0, To: 2, Offered: sec(50), Over: sec(100)}, {From: 0, To: 2, Offered: sec(90), Over: forever}}
+			r.send(100, 0, 2).deliver(131)
+		}, []string{"late_resume"}},
+		"all earlier was read": {func(r run) { r.send(10, 0, 2).deliver(11); r.send(100, 0, 2).deliver(131) }, []string{"late_resume"}},
 		"its old mail waits": {func(r run) {
 			r.outage(scenario.Cut, 0, 40, 70)
 			r.send(50, 2, 0).deadline(30).state(310, history.Expired)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/programs"
 	"harborline.example/voltmesh/internal/lab/report"
 	"harborline.example/voltmesh/internal/lab/scenario"
@@ -20,18 +21,19 @@ type Counts struct {
 	Accepted, Arrived int
 	ByLaterMember     int // than the first
 	FailedEarly       int // as their sender lost history
+	Passed            int // and so left waiting for their deadlines
 	OldImage          int
 	DoneAlone         int
 }
 
 // Add takes in those of another run.
 func (c *Counts) Add(d Counts) {
-	*c = Counts{c.Accepted + d.Accepted, c.Arrived + d.Arrived, c.ByLaterMember + d.ByLaterMember, c.FailedEarly + d.FailedEarly, c.OldImage + d.OldImage, c.DoneAlone + d.DoneAlone}
+	*c = Counts{c.Accepted + d.Accepted, c.Arrived + d.Arrived, c.ByLaterMember + d.ByLaterMember, c.FailedEarly + d.FailedEarly, c.Passed + d.Passed, c.OldImage + d.OldImage, c.DoneAlone + d.DoneAlone}
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("To a role: %d accepted, %d arrived, %d of them at a later member, %d failed early after a lost disk; limits: %d old_image, %d done_alone",
-		c.Accepted, c.Arrived, c.ByLaterMember, c.FailedEarly, c.OldImage, c.DoneAlone)
+	return fmt.Sprintf("To a role: %d accepted, %d arrived, %d of them at a later member, %d failed early and %d were passed after a lost disk; limits: %d old_image, %d done_alone",
+		c.Accepted, c.Arrived, c.ByLaterMember, c.FailedEarly, c.Passed, c.OldImage, c.DoneAlone)
 }
 
 type judge struct {
@@ -41,18 +43,31 @@ type judge struct {
 	got    map[*letter][]arrival
 }
 
-// MayHoldUp reports whether a letter to the role from one node may have been unsettled, or unread at another, as that lost its disk.
-// Like any other, it then holds up the later mail between them while that node is half open.
-func (s *Set) MayHoldUp(from, to int) bool {
-	return slices.ContainsFunc(s.Scenario.Faults, func(f scenario.Fault) bool {
-		return f.Action.LosesDisk() && f.Target == to && slices.Contains(s.everMembers(), s.name(to)) && slices.ContainsFunc(s.letters, func(l *letter) bool {
-			read := slices.ContainsFunc(s.arrivals, func(a arrival) bool { return a.letter == l && a.at <= f.At })
-			over := func(st state) bool {
-				return st.at <= f.At && st.Reason != mail.Unconfirmed && (read || st.ServedBy != s.name(to))
+// Others lists the letters to the role once for each member that they may have left for. Like any letter that is unsettled or
+// unread at a loss there, each then holds up its sender's later mail while that member is half open.
+func (s *Set) Others() (others []history.Other) {
+	for _, l := range s.letters {
+		over, servedBy := wire.Never, identity.Name("")
+		if i := slices.IndexFunc(l.states, func(st state) bool { return st.Reason != mail.Unconfirmed }); i >= 0 {
+			over, servedBy = l.states[i].at, l.states[i].ServedBy
+			if l.states[i].State == mail.Delivered {
+				over = max(over, s.readAt(l))
 			}
-			return l.from == from && l.first <= f.At && !slices.ContainsFunc(l.states, over)
-		})
-	})
+		}
+		for _, c := range s.callers {
+			if name := s.name(c.index); slices.Contains(s.everMembers(), name) && (servedBy == "" || servedBy == name) {
+				others = append(others, history.Other{From: l.from, To: c.index, Offered: l.first, Over: over})
+			}
+		}
+	}
+	return others
+}
+
+func (s *Set) readAt(l *letter) time.Duration {
+	if i := slices.IndexFunc(s.arrivals, func(a arrival) bool { return a.letter == l }); i >= 0 {
+		return s.arrivals[i].at
+	}
+	return wire.Never
 }
 
 // lastWait is ten times what the promises allow.
@@ -221,6 +236,15 @@ func (j *judge) probe() map[int][]identity.Name {
 	return reached
 }
 
+// mayBePassed reports whether a letter's sender has lost its disk since, and has offered later mail that could reach a member.
+func (j *judge) mayBePassed(l *letter) bool {
+	laterLetter := func(other *letter) bool { return other != l && other.from == l.from && other.last >= l.first }
+	laterRow := func(r scenario.Row) bool {
+		return r.From == l.from && r.At >= l.first && slices.Contains(j.everMembers(), j.name(r.To))
+	}
+	return j.lostDisk(l.from, l.first, wire.Never) && (slices.ContainsFunc(j.letters, laterLetter) || slices.ContainsFunc(j.Scenario.Traffic, laterRow))
+}
+
 // judgeWaits checks that each pending letter waits for a member that other mail does not reach either.
 func (j *judge) judgeWaits(c *caller, reached []identity.Name) {
 	if len(reached) == 0 {
@@ -240,6 +264,8 @@ func (j *judge) judgeWaits(c *caller, reached []identity.Name) {
 		case i < 0, w.ServedBy != "" && out(w.ServedBy), w.WaitingFor == mail.ForHistory:
 		case !slices.ContainsFunc(known.Members, func(name identity.Name) bool { return slices.Contains(reached, name) }):
 		case (w.State == mail.Failed || w.WaitingFor == mail.ForMembers && j.lostDisk(c.index, 0, wire.Never)) && (anyDead || slices.ContainsFunc(j.everMembers(), out)):
+		case w.WaitingFor == mail.ForTurn && j.mayBePassed(c.own[i]):
+			j.counts.Passed++
 		default:
 			j.broken(report.Stuck, "role_stuck", c.own[i], "is still %s %s, and waits for %s at %q, though %s can be reached", w.State, w.Reason, w.WaitingFor, w.ServedBy, reached)
 		}

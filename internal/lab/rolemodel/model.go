@@ -4,7 +4,16 @@
 // Each member's rules are those of mailmodel. Here it takes a letter that is above its last, unless it knows or has barred the
 // key, or has lost history since the letter left. Whatever was sent may arrive at any later time, or never, and any member
 // may seem silent at any moment. The sender may lose its disk, also with the latest records at its friends.
+// It may instead go back to an image, of which no friend tells it. That run leaves out what the limit of an image allows: its roll
+// call waits for every member, and nothing is on its way meanwhile.
 package rolemodel
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/voltmesh/internal/lab/explore"
+)
 
 // A rule is one that a run may do without.
 type rule int
@@ -16,7 +25,12 @@ const (
 	noteFirst                      // a letter leaves only once a friend has the note of that
 	pollLostKeys                   // a key of which the first try may be lost needs every member's bar
 	pollInDoubt                    // so does a letter of which later records may be lost
-	failInDoubt                    // and that one is never sent again
+	heedLasts                      // that one is not sent again if a member has taken a higher number
+	heedLostLasts                  // nor if its member takes a lost letter after the poll, or loses history
+	heedTaken                      // nor if a later one in doubt has arrived, which is asked first
+	yieldToLater                   // nor once a later letter is with a member
+	callRoll                       // after a start, every member is heard before a letter moves or leaves
+	stayIfPassed                   // and one does not move if its member's last shows that it has left
 	barFirst                       // a member that only lacks a letter may still get it
 	heedEnds                       // a message that a member has refused for good goes to no other
 	distrustLosses                 // the bar of a member that has lost history does not show that such a letter never arrived
@@ -39,8 +53,9 @@ const (
 
 // A letter is what the sender's log has under one number. Number 0 is none.
 type letter struct {
-	key, with                                        uint8
-	there, left, tied, astray, doubted, lapsed, done bool
+	key, with                                                uint8
+	doubtedAs                                                uint8 // the number under which it was in doubt, before it was sent again
+	there, left, tied, astray, doubted, passed, lapsed, done bool
 }
 
 type log [1 + numbers]letter
@@ -50,6 +65,7 @@ type body struct {
 	sent          bool
 	key, to, turn uint8
 	era, previous uint8
+	exact         bool // it is taken only directly after previous
 }
 
 type member struct {
@@ -67,6 +83,7 @@ type state struct {
 	parted    bool            // copies now go to a friend that will be lost with the sender
 	blind     bool
 	lost      bool
+	unheard   uint8 // a bit for each member that the roll call waits for
 	lapsedOne bool
 	expired   uint8
 
@@ -78,13 +95,14 @@ type state struct {
 type run struct {
 	without     rule
 	senderLoses bool
+	image       bool // the sender's loss is a return to one
 	memberLoses bool // the first one, and its history with its disk
 	lapses      bool // one letter may run out or be cancelled
 }
 
 type model struct {
 	run
-	visit func(s state, broken string)
+	visit func(s *state, broken string)
 }
 
 // unsettled reports whether a number is the latest of a message that has no outcome.
@@ -120,25 +138,77 @@ func (s *state) copy() {
 	}
 }
 
-// line returns the pending letters that can move, and those in the role's own queue.
+// line returns the pending letters that can move, and those in the role's own queue. Those in doubt keep their order, at its head.
 func (m *model) line(s *state) (handed, waiting []uint8) {
 	for n := uint8(1); n <= s.made; n++ {
 		switch l := s.log[n]; {
-		case !s.log.pending(n):
+		case !s.log.pending(n), l.passed:
 		case l.with == nobody:
 			waiting = append(waiting, n)
 		case (!l.left || m.without == onlyUnsent) && !l.tied:
 			handed = append(handed, n)
 		}
 	}
+	slices.SortStableFunc(waiting, func(a, b uint8) int { return cmp.Compare(s.turns[s.log[a].key], s.turns[s.log[b].key]) })
 	return handed, waiting
 }
 
+// hand writes a letter again, for a member.
+func (s *state) hand(n, to uint8) {
+	l := s.log[n]
+	if l.doubted {
+		l.doubtedAs = n
+	}
+	s.write(letter{key: l.key, with: to, doubtedAs: l.doubtedAs})
+}
+
+// anyInDoubt reports whether some member may still have a letter from before the loss.
+func (s *state) anyInDoubt() bool {
+	for n, l := range s.log {
+		if l.doubted && l.astray && s.log.unsettled(uint8(n)) {
+			return true
+		}
+	}
+	return false
+}
+
+// passDoubted lets later letters go, so that they need not wait for a member that is off.
+func (s *state) passDoubted() {
+	for n := range s.log {
+		l := &s.log[n]
+		l.passed = l.doubted
+	}
+}
+
+// hear takes a member's last, in a roll call. One that the log lacks shows the image, and the sender catches up.
+func (m *model) hear(s *state, member uint8) {
+	last := s.members[member].last
+	if s.unheard &^= 1 << member; last != 0 && !s.log[last].there {
+		s.safe, s.parted = s.log, true
+		m.lose(s)
+		return
+	}
+	for n := range last + 1 {
+		if l := &s.log[n]; l.there && l.with == member && m.without != stayIfPassed {
+			l.left = true
+		}
+	}
+}
+
+func (m *model) restoreImage(s *state) {
+	s.log, s.parted, s.lost, s.bodies = s.safe, false, true, [1 + numbers]body{}
+	if m.without != callRoll {
+		s.unheard = 1<<members - 1
+	}
+}
+
 func (m *model) steps(s state) {
+	var next state
 	step := func(possible bool, change func(*state)) {
-		if next := s; possible {
+		if possible {
+			next = s
 			change(&next)
-			m.visit(next, judge(&s, &next))
+			m.visit(&next, judge(&s, &next))
 		}
 	}
 	handed, waiting := m.line(&s)
@@ -157,17 +227,22 @@ func (m *model) steps(s state) {
 			s.write(l)
 		})
 	}
-	step(len(handed) > 0 && room >= len(handed), func(s *state) {
+	step(len(handed) > 0 && room >= len(handed) && s.unheard == 0, func(s *state) {
 		for _, n := range handed {
-			s.write(letter{key: s.log[n].key, with: 1 - s.log[n].with})
+			s.hand(n, 1-s.log[n].with)
 		}
 	})
-	step(len(waiting) > 0 && room > 0 && !s.log[append(waiting, 0)[0]].astray, func(s *state) {
-		s.write(letter{key: s.log[waiting[0]].key, with: with})
-	})
+	first := s.log[append(waiting, 0)[0]]
+	step(first.there && room > 0 && !first.astray && !(first.doubted && s.anyInDoubt()), func(s *state) { s.hand(waiting[0], with) })
+	step(first.doubted && m.without != yieldToLater, (*state).passDoubted)
+	step(first.doubted && m.without == yieldToLater && len(waiting) > 1 && room > 0 && !s.log[append(waiting, 0, 0)[1]].astray, func(s *state) { s.hand(waiting[1], with) })
+	for member := range uint8(members) {
+		step(s.unheard&(1<<member) != 0, func(s *state) { m.hear(s, member) })
+	}
 	step(true, (*state).copy)
 	step(m.senderLoses && !s.lost, func(s *state) { s.parted = true })
-	step(m.senderLoses && !s.lost, m.lose)
+	step(m.senderLoses && !s.lost && !m.image, m.lose)
+	step(m.image && s.parted, m.restoreImage)
 	step(m.memberLoses && s.members[0].era == 0, func(s *state) {
 		s.members[0] = member{era: 1, took: s.members[0].took, lastTurn: s.members[0].lastTurn}
 	})
@@ -175,7 +250,7 @@ func (m *model) steps(s state) {
 		m.stepsOfLetter(&s, n, step)
 		b := s.bodies[n]
 		to := s.members[b.to]
-		inTurn := to.last < n && (to.last >= b.previous || s.log[b.previous].lapsed)
+		inTurn := to.last < n && (to.last == b.previous || !b.exact && (to.last > b.previous || s.log[b.previous].lapsed))
 		step(b.sent && b.era == to.era && inTurn && to.bars[b.key] < n && to.knows&(1<<b.key) == 0, func(s *state) {
 			to := &s.members[b.to]
 			to.last, to.lastTurn, to.knows, to.took = n, b.turn, to.knows|1<<b.key, to.took|1<<b.key
@@ -199,11 +274,16 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 				previous = before
 			}
 		}
-		step((previous == 0 || s.log[previous].left) && !l.lapsed && !l.left, func(s *state) {
+		outrun := l.doubtedAs != 0 && (to.last > l.doubtedAs && !s.log[to.last].there || to.era > 0) && m.without != heedLostLasts
+		step(outrun && !l.lapsed, func(s *state) { s.log[n].lapsed = true })
+		if l.doubtedAs != 0 {
+			previous = max(previous, to.last)
+		}
+		step((previous == 0 || previous == to.last || s.log[previous].left) && !l.lapsed && !l.left && !outrun && s.unheard == 0, func(s *state) {
 			if s.log[n].left = true; m.without != noteFirst {
 				s.copy()
 			}
-			s.bodies[n] = body{true, l.key, l.with, s.turns[l.key], to.era, previous}
+			s.bodies[n] = body{true, l.key, l.with, s.turns[l.key], to.era, previous, l.doubtedAs != 0}
 		})
 		step(to.knows&key != 0, func(s *state) { s.log[n].done = true })
 		step(l.left && s.bodies[n].era != to.era && to.took&key == 0, func(s *state) { s.log[n].left, s.log[n].tied = false, m.without != stayTied })
@@ -213,9 +293,15 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		})
 		return
 	}
-	all, ended := true, false
+	all, ended, passed := true, false, false
 	for i, to := range s.members {
-		step(to.knows&key != 0, func(s *state) { s.log[n].done = true })
+		step(to.knows&key != 0, func(s *state) {
+			s.log[n].done = true
+			for before := range s.log {
+				b := &s.log[before]
+				b.passed = b.passed || b.doubted && s.turns[b.key] < s.turns[l.key] && m.without != heedTaken
+			}
+		})
 		upTo := s.made
 		if l.lapsed {
 			upTo = forGood
@@ -223,18 +309,19 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		step(to.knows&key == 0, func(s *state) { s.members[i].bars[l.key] = max(to.bars[l.key], upTo) })
 		barred := to.bars[l.key] >= upTo || m.without == barFirst
 		ended = ended || to.bars[l.key] == forGood && m.without != heedEnds
+		passed = passed || l.doubted && to.last > n && m.without != heedLasts
 		all = all && barred && to.knows&key == 0 && (!l.doubted || to.era == 0 || m.without == distrustLosses)
 	}
 	step(all && l.lapsed, expire)
 	step(ended && !l.lapsed, func(s *state) { s.log[n].lapsed = true })
-	step(all && !ended && !l.lapsed, func(s *state) { s.log[n].astray = false })
+	step(all && !ended && !l.lapsed, func(s *state) { s.log[n].astray, s.log[n].passed = false, l.passed || passed })
 }
 
 func (m *model) lose(s *state) {
-	s.log, s.blind, s.parted, s.lost = s.safe, s.parted, false, true
+	s.log, s.blind, s.parted, s.lost, s.unheard = s.safe, s.parted, false, true, 0
 	for n := range s.log {
 		if l := &s.log[n]; s.blind && s.log.unsettled(uint8(n)) && m.without != pollInDoubt {
-			l.with, l.astray, l.doubted, l.lapsed = nobody, true, true, l.lapsed || m.without != failInDoubt
+			l.with, l.astray, l.doubted = nobody, true, true
 		}
 	}
 	s.safe = s.log
@@ -258,21 +345,7 @@ func judge(before, s *state) (broken string) {
 	return ""
 }
 
-// check returns the first promise that is broken, if any.
-func (r run) check() (states int, broken string) {
-	seen, stack := map[state]bool{}, []state{{}}
-	m := model{r, func(s state, wrong string) {
-		if broken == "" {
-			broken = wrong
-		}
-		if !seen[s] {
-			seen[s], stack = true, append(stack, s)
-		}
-	}}
-	for len(stack) > 0 && broken == "" {
-		s := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		m.steps(s)
-	}
-	return len(seen), broken
+// check has room for 2^bits states, and returns the first promise that is broken, if any.
+func (r run) check(bits int) (states int64, broken string) {
+	return explore.FirstBroken(bits, func(s state, visit func(*state, string)) { (&model{r, visit}).steps(s) })
 }

@@ -3,6 +3,7 @@ package rolemodel
 import (
 	"testing"
 
+	"harborline.example/voltmesh/internal/lab/explore"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -12,11 +13,14 @@ func TestTheRulesHoldAndEachIsNeeded(t *testing.T) {
 		{senderLoses: true, lapses: true}, {memberLoses: true, lapses: true}, {senderLoses: true, memberLoses: true},
 		{without: onlyUnsent}, {without: moveTogether}, {without: stayTied, memberLoses: true},
 		{without: noteFirst, senderLoses: true}, {without: pollLostKeys, senderLoses: true}, {without: pollInDoubt, senderLoses: true},
-		{without: failInDoubt, senderLoses: true}, {without: barFirst, senderLoses: true},
+		{without: heedLasts, senderLoses: true}, {without: heedLostLasts, senderLoses: true}, {without: heedTaken, senderLoses: true},
+		{without: yieldToLater, senderLoses: true},
+		{senderLoses: true, image: true}, {without: callRoll, senderLoses: true, image: true}, {without: stayIfPassed, senderLoses: true, image: true},
+		{without: barFirst, senderLoses: true},
 		{without: heedEnds, senderLoses: true, lapses: true}, {without: distrustLosses, senderLoses: true, memberLoses: true},
 	} {
-		states, broken := r.check()
-		if t.Logf("%+v: %d states. %s", r, states, broken); (broken == "") != (r.without == 0) {
+		states, broken := r.check(23)
+		if t.Logf("%+v: %d states. %s", r, states, broken); (broken == "") != (r.without == 0) || broken == explore.TableFull {
 			t.Fail()
 		}
 	}

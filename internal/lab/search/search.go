@@ -93,6 +93,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	net, err := sim.FromScenario(s, options)
 	if callers.Net, watch.net = net, net; err == nil {
 		h = net.RunScenario()
+		h.Others = callers.Others()
 		result.Report, err = check.Judge(s, h)
 	}
 	if err != nil {
@@ -100,9 +101,6 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 		return result, nil
 	}
 	for _, e := range result.Report.Examples {
-		if t.Aim == AtRoles && e.Violation == "late_resume" && e.Harm != report.Stuck && callers.MayHoldUp(s.Traffic[e.Row].From, s.Traffic[e.Row].To) {
-			continue // the checker knows only the scenario's rows, and would not have asked for this one if that letter were among them
-		}
 		result.found(e.Harm, e.Violation, e)
 	}
 	var findings []programs.Finding

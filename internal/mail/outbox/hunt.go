@@ -26,7 +26,9 @@ type hunt struct {
 	movedAt  time.Duration
 	moves    int // since a letter last left
 
-	polls []*poll
+	roll    rollCall
+	polls   []*poll
+	revival revival
 }
 
 const (
@@ -44,13 +46,24 @@ func (h *hunt) members() []identity.Name {
 
 func (h *hunt) over() bool {
 	q := h.o.queueOf(h.role)
-	return len(h.handed)+len(h.probes)+len(h.polls) == 0 && (q == nil || q.empty())
+	return len(h.handed)+len(h.probes)+len(h.polls)+len(h.roll.letters) == 0 && (q == nil || q.empty() && q.outrun.letters == 0)
 }
 
 // firstWaiting is the next letter in the role's own queue, or nil.
 func (h *hunt) firstWaiting() *message {
 	if q := h.o.queueOf(h.role); q != nil {
 		return q.open.first
+	}
+	return nil
+}
+
+// nextToHand is nil if the next letter must wait for a poll.
+func (h *hunt) nextToHand() *message {
+	if m := h.nextRevived(); len(h.revival.letters) > 0 {
+		return m
+	}
+	if m := h.firstWaiting(); m != nil && m.role != "" && m.posting == free {
+		return m
 	}
 	return nil
 }
@@ -68,7 +81,7 @@ func (h *hunt) room() portion {
 func (h *hunt) firstStop() identity.Name {
 	members := h.members()
 	switch h.dropGone(); {
-	case len(members) == 0 || h.firstWaiting() != nil || h.room().usedUp():
+	case len(members) == 0 || h.firstWaiting() != nil || len(h.revival.letters) > 0 || h.room().usedUp():
 		return h.role
 	case len(h.handed) > 0:
 		return h.member
@@ -92,13 +105,18 @@ func (h *hunt) add(m *message) {
 }
 
 func (m *message) movable() bool {
-	return m.pending() && !m.left && !m.stopped && m.posting == free && m.standing == inPlace
+	return m.pending() && !m.left && !m.stopped && m.posting == free && m.standing == inPlace && !m.reachedOnAnImage()
+}
+
+// reachedOnAnImage reports whether a letter that has not left may be among those that its member has taken: see rollcall.go.
+func (m *message) reachedOnAnImage() bool {
+	return !m.to.last.Less(m.number) && m.to.last.Term == m.number.Term
 }
 
 // dropGone lets go of the letters that can move no more. Those before one that has left stay too, or they could come back behind it.
 func (h *hunt) dropGone() {
 	for i, m := range slices.Backward(h.handed) {
-		if m.final != nil || m.left || m.posting == tied {
+		if m.final != nil || m.left || m.posting == tied || m.reachedOnAnImage() {
 			h.handed, h.moves = h.handed[i+1:], 0
 			break
 		}
@@ -108,11 +126,21 @@ func (h *hunt) dropGone() {
 
 func (h *hunt) advance(now time.Duration) (next time.Duration) {
 	h.advancePolls(now)
+	next = h.advanceRevival(now)
 	h.dropGone()
 	members := h.members()
-	if h.handOut(now, members); len(h.handed) == 0 {
+	h.handOut(now, members)
+	if ends, calling := h.advanceRoll(now); calling {
+		return min(next, ends)
+	}
+	return min(next, h.seek(now, members))
+}
+
+// seek moves the handed letters if another member would serve them better.
+func (h *hunt) seek(now time.Duration, members []identity.Name) (next time.Duration) {
+	if len(h.handed) == 0 {
 		h.silentAt = 0
-		h.probe(now, nil)
+		h.endProbes()
 		return wire.Never
 	}
 	rank := slices.Index(members, h.member)
@@ -125,7 +153,7 @@ func (h *hunt) advance(now time.Duration) (next time.Duration) {
 		}
 		from, others = h.silentAt, slices.DeleteFunc(members, func(name identity.Name) bool { return name == h.member })
 	}
-	h.probe(now, others)
+	h.probe(now, others, h.handed[0], maillog.Small)
 	if due := from + h.patience(); now < due {
 		return due
 	}
@@ -152,19 +180,23 @@ func takesMail(q *queue) bool { return !q.path.Silent() && !q.lacksRoom() && !q.
 
 func (q *queue) lacksRoom() bool { return q.full || q.noSpace }
 
-// probe has just those members asked for an answer, in that order.
-func (h *hunt) probe(now time.Duration, members []identity.Name) {
+// probe has just those members asked for an answer, in that order. It writes a note on that letter.
+func (h *hunt) probe(now time.Duration, members []identity.Name, m *message, need maillog.Need) {
 	if slices.EqualFunc(h.probes, members, func(p *Query, name identity.Name) bool { return p.To == name }) {
 		return
 	}
-	h.o.withdrawAll(h.probes...)
-	if h.probes = nil; len(members) == 0 || !h.o.log.Room(maillog.Small, 0) {
+	if h.endProbes(); len(members) == 0 || !h.o.log.Room(need, 0) {
 		return
 	}
-	number := h.o.log.Append(now, h.handed[0].encodePosting()).Mark // a query needs a number that no letter has
+	number := h.o.log.Append(now, m.encodePosting()).Mark // a query needs a number that no letter has
 	for _, name := range members {
 		h.probes = append(h.probes, h.o.askPromptly(now, name, number))
 	}
+}
+
+func (h *hunt) endProbes() {
+	h.o.withdrawAll(h.probes...)
+	h.probes = nil
 }
 
 // move takes the handed letters to another member, unless the disk has no room to write them again.
@@ -179,7 +211,7 @@ func (h *hunt) move(now time.Duration, to identity.Name) {
 	if !o.log.Room(maillog.Small, size) || o.stopping {
 		return
 	}
-	h.probe(now, nil)
+	h.endProbes()
 	for _, m := range h.handed {
 		o.unbind(now, m)
 	}
@@ -194,7 +226,7 @@ func (h *hunt) move(now time.Duration, to identity.Name) {
 
 // handOut fills the member's portion from the role's own queue.
 func (h *hunt) handOut(now time.Duration, members []identity.Name) {
-	o, m := h.o, h.firstWaiting()
+	o, m := h.o, h.nextToHand()
 	if m == nil || len(members) == 0 || o.stopping {
 		return
 	}
@@ -202,7 +234,7 @@ func (h *hunt) handOut(now time.Duration, members []identity.Name) {
 		h.member = members[0]
 	}
 	// The first may use the reserve, as nothing else frees their room.
-	for left, need := h.room(), maillog.Small; m != nil && m.role != "" && m.posting == free && !left.usedUp(); m = h.firstWaiting() {
+	for left, need := h.room(), maillog.Small; m != nil && !left.usedUp(); m = h.nextToHand() {
 		if len(h.handed) > 0 {
 			need = maillog.Ordinary
 		}
@@ -223,7 +255,7 @@ func (h *hunt) hand(now time.Duration, m *message, body []byte, to identity.Name
 	o, was := h.o, m.number
 	o.lineup.places[m] = m.place()
 	o.dequeue(now, m)
-	m.to, m.trailer = o.destination(to), m.trailer.WithRole(h.role)
+	m.to, m.trailer, m.posting = o.destination(to), m.trailer.WithRole(h.role), free
 	m.number, m.size, m.era = none, len(body)+len(m.trailer), o.earliestEra(m.to)
 	o.queue(m.to).prompt = true
 	o.number(now, m, body, nil)

@@ -87,8 +87,9 @@ func (q *queue) cancelPassed(now time.Duration) {
 	if !o.log.Past.Unseen(last) {
 		return
 	}
+	o.roles.hearLost(q.to)
 	for _, m := range o.lineup.unsettled {
-		if m.to == q.to && m.pending() && (m.isAside() || m.place() != m.number) && m.place().Less(last) && !o.log.Fresh(m.place()) {
+		if (m.to == q.to || o.roles.mayMoveTo(q.to, m)) && m.pending() && (m.isAside() || m.place() != m.number) && m.place().Less(last) && !o.log.Fresh(m.place()) {
 			o.timetable.lapse(now, m)
 			q.shunt(m.lapse.Key)
 		}

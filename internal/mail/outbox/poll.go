@@ -49,14 +49,15 @@ func (h *hunt) polled() (names []identity.Name, someRevoked bool) {
 // advancePolls ends those that have their answers or ask the wrong question, and begins others.
 func (h *hunt) advancePolls(now time.Duration) {
 	o, q := h.o, h.o.queueOf(h.role)
-	if len(h.polls) == 0 && (q == nil || q.empty()) {
+	if len(h.polls) == 0 && (q == nil || q.empty() && q.outrun.letters == 0) {
 		return
 	}
 	names, someRevoked := h.polled()
 	h.polls = slices.DeleteFunc(h.polls, func(p *poll) bool {
-		if !p.outdated(names) && !p.conclude(now, o, someRevoked) {
+		if !p.outdated(names) && !p.conclude(now, h, someRevoked) {
 			return false
 		}
+		h.revival.stalledAt = 0
 		for _, b := range p.ballots {
 			o.withdrawAll(b.bar, b.end)
 		}
@@ -65,9 +66,9 @@ func (h *hunt) advancePolls(now time.Duration) {
 	if q == nil || !o.roles.isRole(h.role) || !o.HasNotices(now) {
 		return
 	}
-	for _, letters := range [...]*chain{&q.open, &q.cancelled, &q.unheard} {
+	for _, letters := range [...]*chain{&q.open, &q.outrun, &q.cancelled, &q.unheard} {
 		for m, n := letters.first, 0; m != nil && n < mostPolls && o.log.Room(maillog.Small, 0); m, n = m.after, n+1 {
-			needed := m.role != "" && (m.posting == astray || !m.pending())
+			needed := m.role != "" && (m.posting.needsPoll() || !m.pending())
 			if needed && !slices.ContainsFunc(h.polls, func(p *poll) bool { return p.letter == m }) {
 				h.polls = append(h.polls, newPoll(now, o, m, names))
 			}
@@ -77,7 +78,9 @@ func (h *hunt) advancePolls(now time.Duration) {
 
 func newPoll(now time.Duration, o *Outbox, m *message, names []identity.Name) *poll {
 	p := &poll{letter: m, failed: !m.pending(), ballots: make([]ballot, len(names))}
-	m.posting = astray
+	if m.posting != doubted {
+		m.posting = astray
+	}
 	// The bar is above all the numbers that the letter has had, and does not cover the other query.
 	bar, end := o.log.Append(now, m.encodePosting()).Mark, o.log.Append(now, m.encodePosting()).Mark
 	ask := func(to identity.Name, number mark.Mark) *Query {
@@ -134,25 +137,35 @@ func (b ballot) complete(failed bool) bool {
 	return b.answer == hasBarred || b.answer == mayHaveHad
 }
 
+func (p *poll) anyAnswered() bool {
+	return slices.ContainsFunc(p.ballots, func(b ballot) bool { return b.end.answered })
+}
+
 // conclude reports whether the answers were enough.
-func (p *poll) conclude(now time.Duration, o *Outbox, someRevoked bool) bool {
-	m := p.letter
+func (p *poll) conclude(now time.Duration, h *hunt, someRevoked bool) bool {
+	o, m := h.o, p.letter
 	some := func(such func(ballot) bool) bool { return slices.ContainsFunc(p.ballots, such) }
 	switch taker := slices.IndexFunc(p.ballots, func(b ballot) bool { return b.answer == hasTaken }); {
 	case !o.log.Room(maillog.Small, 0):
 		return false
 	case taker >= 0:
+		h.passUpTo(m.place())
 		p.settle(now, o, letter.Taken, p.ballots[taker].bar.message.to)
 	case !p.failed && some(ballot.ended): // it repeats a message that had failed
 		o.timetable.lapse(now, m)
 	case some(func(b ballot) bool { return !b.complete(p.failed) }):
 		return false
 	case some(func(b ballot) bool { return b.answer == mayHaveHad || b.end.verdict == letter.Unknown }), m.left && someRevoked:
+		h.passUpTo(m.place())
 		p.settle(now, o, letter.Unknown, m.to)
 	case p.failed:
 		p.settle(now, o, letter.Refused, m.to)
+	case m.posting == doubted:
+		m.posting, m.bound, m.left, m.presumed = barred, false, false, false
+		m.chain.remove(m) // so that the first of the chain are those to ask about
+		m.chain.push(m)
 	default:
-		m.posting = free
+		m.posting, m.bound, m.left, m.presumed = free, false, false, false
 	}
 	return true
 }
@@ -170,7 +183,8 @@ func (p *poll) settle(now time.Duration, o *Outbox, verdict letter.Verdict, unde
 
 // askPromptly sends a query that a client is waiting for.
 func (o *Outbox) askPromptly(now time.Duration, to identity.Name, number mark.Mark) *Query {
-	query := &Query{To: to, Number: number, Heard: func(time.Duration, bool) {}}
+	query := &Query{To: to, Number: number}
+	query.Heard = func(time.Duration, bool) { o.roles.hear(query.message.to) }
 	Door{o}.Ask(now, query)
 	q := query.message.to.queue
 	q.prompt = true

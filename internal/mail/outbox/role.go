@@ -8,9 +8,11 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/maillog/copies"
 	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -19,7 +21,8 @@ import (
 // that no two can take one letter:
 //
 //   - Only a letter that has never left goes to another member, under a new number. See hunt.go.
-//   - One that may have left with no record of it is sent nowhere until every member has refused it. See poll.go.
+//   - One that may have left with no record of it is sent nowhere until every member has refused it. See poll.go and revive.go.
+//   - One that a run may have sent before the node went back to an image waits until the members have been heard. See rollcall.go.
 //
 // The role's own name has a queue too, which sends nothing. It has the letters that are with no member.
 // internal/lab/floodmodel checks these rules for one letter, and internal/lab/rolemodel with the order of several.
@@ -28,12 +31,16 @@ import (
 type posting byte
 
 const (
-	free   posting = iota // none
-	tied                  // none, but later letters may have gone to other members, so it stays with its own
-	astray                // any
+	free    posting = iota // none
+	tied                   // none, but later letters may have gone to other members, so it stays with its own
+	astray                 // any
+	doubted                // any, and they may have later letters too
+	barred                 // none, but they may have later letters
 )
 
-func readPosting(r *wire.Reader) posting { return min(posting(r.Byte()), astray) }
+func (p posting) needsPoll() bool { return p == astray || p == doubted }
+
+func readPosting(r *wire.Reader) posting { return min(posting(r.Byte()), barred) }
 
 // An address is where a record says that a letter goes.
 type address struct{ role, to identity.Name }
@@ -67,6 +74,7 @@ func (a address) member() identity.Name {
 type switchboard struct {
 	o     *Outbox
 	hunts []*hunt
+	lasts map[identity.Name]mark.Mark // of each member that has answered, before this outbox sent it anything
 }
 
 func (s *switchboard) isRole(name identity.Name) bool {
@@ -121,10 +129,14 @@ func (s *switchboard) add(m *message) {
 	}
 }
 
-// holdsBack reports whether a letter must not leave for its member yet.
+// holdsBack reports whether a letter must not leave for its member yet. It cancels one that never may.
 func (s *switchboard) holdsBack(now time.Duration, m *message) bool {
+	if s.mayPassLostLetter(now, m) {
+		s.o.timetable.lapse(now, m)
+		return true
+	}
 	h := s.find(m.role)
-	return h != nil && m.movable() && h.holdsBack(now, m.to.queue)
+	return s.awaitsRoll(m) || h != nil && m.movable() && h.holdsBack(now, m.to.queue)
 }
 
 // tie is for a letter that is about to count as never having left, though it has.
@@ -141,7 +153,7 @@ func (m *message) encodePosting() []byte {
 }
 
 // review takes the replayed letters before they are queued. One of which records may be missing may have gone to any member, and
-// later ones too. So it has lost its place in the order, and is only asked about.
+// later ones too. So it is in doubt: see revive.go.
 func (s *switchboard) review(all []*message) {
 	var terms []mark.Term // of the letters to roles
 	for _, m := range all {
@@ -154,11 +166,25 @@ func (s *switchboard) review(all []*message) {
 		if m.role == "" || m.forgotten || m.isNoted() || m.purgedAs != 0 || slices.ContainsFunc(s.o.log.Copier.Settled(), named) {
 			continue
 		}
-		if s.inDoubt(m, terms) {
-			m.posting, m.bound, m.bodiless = astray, true, true
-		}
-		if m.posting == astray {
+		h := s.hunt(m.role)
+		switch {
+		case m.posting >= doubted || s.inDoubt(m, terms):
+			m.posting, m.bound, m.bodiless = doubted, true, m.bodiless || m.stopped
+			m.to, m.standing, m.stopped = s.o.destination(m.role), outrun, false
+			h.revival.letters = append(h.revival.letters, m)
+		case m.posting == astray:
 			m.to, m.standing, m.stopped = s.o.destination(m.role), inPlace, false
+		}
+		if m.posting < astray {
+			s.callRoll(m)
+		}
+	}
+	for _, h := range s.hunts {
+		sorts.By(h.revival.letters, func(a, b *message) int { return s.o.lineup.placeOf(a).Compare(s.o.lineup.placeOf(b)) })
+	}
+	for _, m := range all {
+		if m.role != "" && !m.forgotten && m.posting < doubted {
+			s.hunt(m.role).yieldTo(m)
 		}
 	}
 }
@@ -179,6 +205,7 @@ func (s *switchboard) inDoubt(m *message, terms []mark.Term) bool {
 
 // holds reports whether a queue is a role's own. It then stands in for a step of that.
 func (s *switchboard) holds(now time.Duration, q *queue) bool {
+	s.endUnsent(now, q)
 	if q.empty() || s.find(q.to.name) == nil && !s.isRole(q.to.name) {
 		return false
 	}
@@ -189,6 +216,21 @@ func (s *switchboard) holds(now time.Duration, q *queue) bool {
 	s.adopt(now, q)
 	q.asks, q.misses = nil, missingAfter // it has as much room as a name that is off
 	return true
+}
+
+// endUnsent settles the letters that have failed with a revoked member and never left, since that will refuse none.
+func (s *switchboard) endUnsent(now time.Duration, q *queue) {
+	if q.cancelled.letters+q.unheard.letters == 0 || !s.o.Self.Notices.Revoked(q.to.name) {
+		return
+	}
+	for _, failed := range [...]*chain{&q.cancelled, &q.unheard} {
+		for next := failed.first; next != nil && s.o.log.Room(maillog.Small, 0); {
+			m := next
+			if next = m.after; m.role != "" && m.lapse != nil && !m.left {
+				s.o.settlement.settle(now, m, letter.Refused)
+			}
+		}
+	}
 }
 
 // adopt takes the letters that were accepted before the node had heard of the role. Few can go on: a letter with no tag
@@ -227,10 +269,11 @@ func (s *switchboard) advance(now time.Duration) (next time.Duration) {
 
 // waitingFor is for a letter in its role's own queue.
 func (s *switchboard) waitingFor(m *message) string {
-	switch first := m.to.queue.open.first; {
-	case len(s.hunt(m.role).members()) == 0:
+	h := s.hunt(m.role)
+	switch first := h.firstWaiting(); {
+	case len(h.members()) == 0:
 		return mail.ForName
-	case !m.pending() || m.posting == astray || first.posting == astray:
+	case !m.pending(), m.posting.needsPoll(), h.revival.asked < len(h.revival.letters), m.posting == free && first.posting == astray:
 		return mail.ForMembers
 	}
 	return mail.ForTurn

@@ -1,0 +1,114 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/wire"
+)
+
+// A rollCall hears every member of a role before a letter moves or leaves, if that letter may have been sent by a run of which
+// this disk knows nothing. Any start may be one from an image, and the friends that would show it may be off.
+//
+// A member that has the letter shows that by its last. Either the log lacks that number, and the node catches up. Or the letter
+// still has it, and so stays with that member.
+//
+// To wait for a silent member would stop the role's mail after a power cut, whenever one has drowned. So the call ends soon after
+// the first answer of a member that could serve.
+type rollCall struct {
+	letters []*message // that it is for; it is over if there are none
+	began   time.Duration
+	ends    time.Duration // or 0 until such an answer
+}
+
+// The others get as long again as the first answer took, within these bounds.
+const (
+	shortestRollCall = 2 * time.Second
+	longestRollCall  = 10 * time.Second
+)
+
+// mayRepeat reports whether an offer's key may have had a first try in such a run. That would have left a note at some friend.
+func (s *switchboard) mayRepeat(offer *mail.Offer) bool {
+	return offer.IdempotencyKey != "" && !offer.NewKey && !s.o.log.Friends.AllVouch()
+}
+
+// callRoll is for such a letter, or one from an earlier run.
+func (s *switchboard) callRoll(m *message) {
+	h := s.hunt(m.role)
+	h.roll.letters = append(h.roll.letters, m)
+}
+
+// awaitsRoll reports whether a letter must not begin to leave for that reason.
+func (s *switchboard) awaitsRoll(m *message) bool {
+	h := s.find(m.role)
+	return h != nil && len(h.roll.letters) > 0 && !m.begun
+}
+
+// hear takes a member's answer to a question of this outbox.
+func (s *switchboard) hear(d *destination) {
+	if _, heard := s.lasts[d.name]; heard {
+		return
+	}
+	if s.lasts == nil {
+		s.lasts = map[identity.Name]mark.Mark{}
+	}
+	s.lasts[d.name] = d.last.Mark
+}
+
+// hearLost takes a new last that the log has lost. That letter was still on its way as its member first answered.
+func (s *switchboard) hearLost(d *destination) {
+	if _, heard := s.lasts[d.name]; heard {
+		s.lasts[d.name] = d.last.Mark
+	}
+}
+
+// advanceRoll reports whether the call goes on, and until when at most.
+func (h *hunt) advanceRoll(now time.Duration) (next time.Duration, calling bool) {
+	if len(h.roll.letters) == 0 {
+		return wire.Never, false
+	}
+	names, _ := h.polled()
+	if next = h.askRoll(now, names); now < next {
+		return next, true
+	}
+	h.roll = rollCall{}
+	for _, name := range names {
+		if q := h.o.queueOf(name); q != nil {
+			h.o.queues.Hasten(q, now)
+		}
+	}
+	return wire.Never, false
+}
+
+// askRoll returns when the call ends, as things stand.
+func (h *hunt) askRoll(now time.Duration, names []identity.Name) (ends time.Duration) {
+	o, r := h.o, &h.roll
+	for len(r.letters) > 0 && !r.letters[0].pending() {
+		r.letters = r.letters[1:]
+	}
+	unheard := func(name identity.Name) bool { _, heard := o.roles.lasts[name]; return !heard }
+	if len(r.letters) == 0 || len(names) < 2 || !slices.ContainsFunc(names, unheard) {
+		return now
+	}
+	if h.probe(now, names, r.letters[0], maillog.Last); len(h.probes) == 0 { // the disk is full, and only outcomes can make room
+		return now
+	}
+	r.began = cmp.Or(r.began, now)
+	wouldServe := func(p *Query) bool {
+		return p.answered && slices.Contains(h.members(), p.To) && !p.message.to.queue.claimant.waits()
+	}
+	if r.ends == 0 && !slices.ContainsFunc(h.probes, wouldServe) {
+		return wire.Never
+	}
+	r.ends = cmp.Or(r.ends, now+min(max(now-r.began, shortestRollCall), longestRollCall))
+	// A member is not yet silent while its way is slow, or its queue waits for a friend to time a replayed letter.
+	if slices.ContainsFunc(names, func(name identity.Name) bool { return unheard(name) && Door{o}.Progress(name) == Moving }) {
+		return r.ends + longestRollCall
+	}
+	return r.ends
+}

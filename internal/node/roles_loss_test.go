@@ -1,0 +1,181 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+var nurses = []identity.Name{"first", "second", "third"}
+
+func toEach(do func(identity.Name), names ...identity.Name) {
+	for _, name := range names {
+		do(name)
+	}
+}
+
+// lettersInDoubt has the home write while all members are off, and then lose its disk as one of its friends restarts.
+func lettersInDoubt(t *testing.T, seed uint64, letters int) (net *sim.Network, ids []string) {
+	net = townWithNurse(t, seed)
+	toEach(net.Kill, nurses...)
+	for i := range letters {
+		answer := net.Send("home", toNurse(fmt.Sprintf("%03d", i)))
+		net.Run(50 * ms)
+		ids = append(ids, answer.ID)
+	}
+	net.Run(10 * time.Second)
+	toEach(net.Kill, "home", "mast")
+	net.Wipe("home")
+	net.Start("mast")
+	net.Run(10 * time.Second)
+	net.Start("home")
+	net.Run(time.Minute)
+	return net, ids
+}
+
+func idsAt(net *sim.Network, member identity.Name) (ids []string) {
+	for _, m := range net.Inbox(member) {
+		ids = append(ids, m.ID)
+	}
+	return ids
+}
+
+func TestWaitingLettersToARoleOutlastTheirSendersLostDisk(t *testing.T) {
+	for seed, letters := range []int{1, 3, 40, 300} {
+		net, ids := lettersInDoubt(t, uint64(seed), letters)
+		later := net.Send("home", toNurse(""))
+		if net.Run(time.Second); seed%2 == 1 {
+			net.Kill("home")
+			net.Start("home")
+			net.Run(time.Minute)
+		}
+		if waits := waitsAtHome(net); waits[0] != mail.ForMembers {
+			t.Errorf("seed %d: they wait for %v", seed, waits)
+		}
+		toEach(net.Start, nurses...)
+		if net.Run(2 * time.Minute); !slices.Equal(idsAt(net, "first"), append(ids, later.ID)) || lettersAtClinics(net) != letters+1 {
+			t.Errorf("seed %d: %d letters have arrived, %d of them at the first member", seed, lettersAtClinics(net), len(net.Inbox("first")))
+		}
+	}
+}
+
+// passedLetter is in doubt while the first member is off, so that a later one goes to the second.
+func passedLetter(t *testing.T, seed uint64) (net *sim.Network, id string) {
+	net, ids := lettersInDoubt(t, seed, 1)
+	toEach(net.Start, "second", "third")
+	servedBy(t, net, toNurse(""), "second", 30*time.Second)
+	if seed%2 == 1 {
+		net.Kill("home")
+		net.Start("home")
+	}
+	net.Start("first")
+	net.Run(2 * time.Minute)
+	return net, ids[0]
+}
+
+func TestALetterInDoubtHoldsUpNoNewMailAndGoesIfItsKeyIsRepeated(t *testing.T) {
+	for seed := range uint64(4) {
+		net, id := passedLetter(t, seed)
+		if o := stateAtHome(net, id); o.State != mail.Pending || !slices.Equal(waitsAtHome(net), []string{mail.ForTurn}) {
+			t.Errorf("seed %d: it is %+v, and waits for %v", seed, o, waitsAtHome(net))
+		}
+		if seed < 2 {
+			servedBy(t, net, toNurse("000"), "first", 10*time.Second)
+		} else if net.Run(mail.DefaultDeadline); stateAtHome(net, id).Reason != mail.Expired || lettersAtClinics(net) != 1 {
+			t.Errorf("seed %d: past its deadline it is %+v", seed, stateAtHome(net, id))
+		}
+	}
+}
+
+func TestAPassedLetterGoesToAMemberThatHasNothingLater(t *testing.T) {
+	knownissue.Expect(t, "A letter to a role can wait out its deadline after its sender's lost disk")
+	if net, id := passedLetter(t, 0); !slices.Contains(idsAt(net, "first"), id) {
+		t.Error("it has not reached the first member")
+	}
+}
+
+// An imageTime is when the home's image is made.
+type imageTime int
+
+const (
+	beforeItMoves  imageTime = iota // the letter gets its number for the second member afterwards
+	beforeItLeaves                  // it has that number already
+	beforeItsKey                    // a program repeats that after the restore
+)
+
+// homeOnImage has a letter go to the second member, while the first and one of the home's friends are off. The home is then put back
+// to an image, and starts beside that friend and those members.
+func homeOnImage(t *testing.T, seed uint64, made imageTime, members ...identity.Name) *sim.Network {
+	net := townOfClinics(t, sim.Options{Seed: seed, Check: true}, 5*ms, 10_000)
+	net.IgnoreOutcomes("home")
+	toEach(net.Kill, nurses...)
+	if made == beforeItLeaves {
+		appoint(t, net, 1, identity.Role{Members: []identity.Name{"second"}})
+		net.Send("home", toNurse("a"))
+		net.Run(time.Second)
+	}
+	appoint(t, net, 2, identity.Role{Members: nurses})
+	if made == beforeItMoves {
+		net.Send("home", toNurse("a"))
+	}
+	net.Run(10 * time.Second)
+	net.Snapshot("home")
+	net.Kill("mast")
+	net.Start("second")
+	net.Send("home", toNurse("a"))
+	net.Run(time.Minute)
+	toEach(net.Kill, "home", "hub", "second")
+	net.RollbackImage("home")
+	toEach(net.Start, append(members, "mast")...)
+	net.Run(time.Minute)
+	net.Start("home")
+	if net.Run(20 * time.Second); made == beforeItsKey {
+		net.Send("home", toNurse("a"))
+	}
+	net.Run(time.Minute)
+	return net
+}
+
+func TestAnImageSendsNoSecondCopyWhileTheMemberThatHasTheLetterIsInReach(t *testing.T) {
+	for seed := range uint64(9) {
+		net := homeOnImage(t, seed, imageTime(seed%3), "first", "second")
+		net.Start("hub")
+		net.Run(time.Minute)
+		if at := idsAt(net, "second"); len(at) != 1 || lettersAtClinics(net) != 1 || stateAtHome(net, at[0]).ServedBy != "second" {
+			t.Errorf("seed %d: the first has %d, and the second %d; %v", seed, len(net.Inbox("first")), len(at), waitsAtHome(net))
+		}
+	}
+}
+
+// The member and the friend that know better are both off. See journal/roles.md for the two histories.
+func TestLimitAnImageSendsALetterToAnotherMember(t *testing.T) {
+	net := homeOnImage(t, 0, beforeItMoves, "first")
+	if first := idsAt(net, "first"); len(first) != 1 || !slices.Equal(first, idsAt(net, "second")) {
+		t.Errorf("the members have %d and %d letters", len(first), len(net.Inbox("second")))
+	}
+}
+
+func TestARoleGetsItsMailAfterAPowerCutThatAFriendAndAMemberDoNotOutlast(t *testing.T) {
+	for seed := range uint64(4) {
+		net := townWithNurse(t, seed)
+		toEach(net.Kill, nurses...)
+		net.Send("home", toNurse(""))
+		net.Run(time.Second)
+		toEach(net.Kill, "home", "hub")
+		net.Start("second")
+		net.Run(time.Minute)
+		began := net.Now()
+		net.Start("home")
+		if !net.RunUntil(30*time.Second, func() bool { return len(net.Inbox("second")) == 1 }) {
+			t.Fatalf("seed %d: it waits for %v", seed, waitsAtHome(net))
+		}
+		t.Logf("seed %d: %s from the start, %s with a key, %s with none", seed, net.Now()-began,
+			servedBy(t, net, toNurse("a"), "second", 10*time.Second), servedBy(t, net, toNurse(""), "second", 10*time.Second))
+	}
+}
