@@ -52,3 +52,19 @@ func TestARoleRemembersItsFormerMembers(t *testing.T) {
 	authority.refuses("home-0 is revoked", role("home-0")...)
 	authority.do(role("home-3", "home-12")...)
 }
+
+// TestRolesInABrowser gives internal/apps/page/browser a home, and two clinics that serve a role.
+func TestRolesInABrowser(t *testing.T) {
+	t.Parallel()
+	authority, members := newAuthority(t), map[string]*member{}
+	hub := enroll(authority, "hub")
+	for _, name := range []string{"home", "first", "second"} {
+		members[name] = enroll(authority, name)
+		befriend(members[name], hub)
+	}
+	hub.start()
+	home := members["home"]
+	home.start()
+	home.do("announce", authority.do("network", "role", "duty-nurse", "first", "second"))
+	browse(t, "roles.test.js", members)
+}

@@ -17,7 +17,7 @@ func (s *server) outbox(r *http.Request) (any, error) {
 		if w.State != mail.Pending {
 			w.Left = 0
 		}
-		return client.Waiting{Outcome: s.present(w.Outcome), AgeS: seconds(w.Age), AgeIs: client.Accuracy(w.AgeIs.String()), LeftS: seconds(w.Left), WaitingFor: client.Obstacle(w.WaitingFor)}
+		return client.Waiting{Outcome: s.present(w.Outcome), AgeS: seconds(w.Age), AgeIs: client.Accuracy(w.AgeIs.String()), LeftS: seconds(w.Left), WaitingFor: client.Obstacle(w.WaitingFor), ToRole: w.ToRole}
 	})}, err
 }
 

@@ -94,6 +94,7 @@ export interface Waiting {
   left_s?: number;
   never_left?: boolean;
   waiting_for: string;
+  to_role?: boolean;
   barred?: string;
   couriers?: string[];
   no_courier?: string;
