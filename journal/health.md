@@ -39,6 +39,8 @@ These are one run each, from before that last change, with no mail and no cost f
 
 Mail does not notice. On a coast of 1,000 that was swept without a pause, p99 was 313 ms in calm weather with and without, and 338 ms against 345 ms in a storm (one seed). No name was called silent in that storm.
 
+On real processes, a sweep that began 2 s after a new network's first start called running homes silent after 6 to 7 s, in 7 of 7 runs. The next sweep found them. That is left as it is.
+
 ## Slow radios
 
 The office cannot see a radio beyond a name's anchors, so the node before the radio rations the questions. Holding them would need room for a whole town, and the office could not tell a wait from a death.

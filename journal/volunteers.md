@@ -49,7 +49,7 @@ A node that has exchanged mail with the home that is now shut out is pinned to t
 
 | Option | Verdict |
 |---|---|
-| Move the pin to the listed home | Both homes' letters are numbered in generation 0. A friend's card does just this, and on real processes none of 20 letters then got through, with no warning at either end. |
+| Move the pin to the listed home | Both homes' letters are numbered in generation 0. A friend's card does just this, and on real processes none of 20 letters then got through, with no warning. None was called delivered. Which rule holds them was not traced. |
 | Keep the conflict open after the withdrawal | The thief could then bar any listed name for good. |
 | **The node tells the listed home, by a flag on a datagram** | Chosen. Both ends warn, and new keys mend it. The flag proves nothing, so the warning names who sent it. |
 

@@ -79,16 +79,15 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	}()
 	options := sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Check: true, Clients: t.Clients, Unasked: t.Unasked, Groups: t.Groups, Patience: patience, Log: log}
 	apps := programs.Set{Scenario: s, Seed: t.Seed, Log: log}
-	if t.Apps {
-		options.Programs = apps.Start
-	}
 	callers := rolecheck.Set{Scenario: s, Members: t.Members, Seed: t.Seed, Log: log}
-	if t.Aim == AtRoles {
-		options.Programs = callers.Start
-	}
 	watch := office{Result: &result, dice: newDice(t.Seed + 1)}
-	if t.Aim == AtOffice {
+	switch { // a node runs one program
+	case t.Aim == AtOffice:
 		options.Volunteers, options.Programs, watch.node = volunteers, watch.start, watch.dice.IntN(len(s.Nodes))
+	case t.Aim == AtRoles:
+		options.Programs = callers.Start
+	case t.Apps:
+		options.Programs = apps.Start
 	}
 	net, err := sim.FromScenario(s, options)
 	if callers.Net, watch.net = net, net; err == nil {
