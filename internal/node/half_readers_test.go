@@ -260,6 +260,22 @@ func TestAPersonsMailWaitsUntilSheIsRenewedOrTheNodeIsWhole(t *testing.T) {
 	})
 }
 
+func TestALetterThatHasLeftForADormantPersonBlocksNoOtherMail(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		w.drownClinic("c3")
+		w.become(resumption, "delivered", w.write(0, "lets its sender in")...)
+		w.Kill("clinic")
+		hers := labelled("clinic", "for ana", 0)
+		hers.Person, hers.Couriers = "ana", mail.WithCouriers
+		w.accept(hers)
+		w.Run(resumption) // couriers take it, so it cannot step aside
+		w.Start("clinic")
+		w.opensHalf("clinic")
+		w.become(resumption, "delivered", w.write(0, "for the desk")...)
+	})
+}
+
 func TestARestartBeforeTheLossHoldsUpNobodyThoughItsRecordIsDark(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := halfOpenTowns(t, seed)
