@@ -129,7 +129,7 @@ func (c *Counter) count(n *node.Node, now time.Duration, questions mail.Question
 		return err
 	}
 	for {
-		messages, next, err := n.Tray(mail.OwnTray).Inbox(now, c.cursor, 256)
+		messages, next, err := n.Tray(mail.OwnTray).InboxInAnyOrder(now, c.cursor, 256)
 		if err != nil {
 			return err
 		}

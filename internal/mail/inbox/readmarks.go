@@ -17,6 +17,13 @@ type readMarks struct {
 	ackedHere *feed.Cursor
 	shown     feed.Cursor                 // by any reader
 	needs     map[identity.Name]mark.Mark // the entry that each early sender's mail follows
+	ignored   bool                        // by the present reader
+}
+
+// IgnoreOrder lets reads have early mail at once, until the function that it returns is called.
+func (in *Inbox) IgnoreOrder() (restore func()) {
+	in.marks.ignored = true
+	return func() { in.marks.ignored = false }
 }
 
 func (m *readMarks) acked(entry mark.Mark) bool {
@@ -38,5 +45,5 @@ func (m *readMarks) admit(from identity.Name, last mark.Mark) bool {
 
 // waits reports whether a reader has yet to pass the entry that a sender's early mail follows.
 func (m *readMarks) waits(from identity.Name, reader *feed.Trail) bool {
-	return !reader.Covers(m.log, m.needs[from]) && !m.acked(m.needs[from])
+	return !m.ignored && !reader.Covers(m.log, m.needs[from]) && !m.acked(m.needs[from])
 }

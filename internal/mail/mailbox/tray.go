@@ -34,6 +34,15 @@ func (t Tray) Inbox(now time.Duration, after string, limit int) ([]mail.Message,
 	return mail.GoOn(after, func(after string) ([]mail.Message, string, error) { return t.InboxOnce(now, after, limit) })
 }
 
+// InboxInAnyOrder is Inbox for a program that goes by each message's turn. A half-open node holds no new mail back from it.
+// Its cursors must not outlast the term, nor be acknowledged.
+func (t Tray) InboxInAnyOrder(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
+	if in := t.box.inbox; in != nil {
+		defer in.IgnoreOrder()()
+	}
+	return t.Inbox(now, after, limit)
+}
+
 // Passed is [Box.Passed].
 func (t Tray) Passed(now time.Duration, cursors []string) ([]mail.Entry, error) {
 	return t.desk().Passed(now, cursors)
