@@ -83,6 +83,32 @@ func TestTheLogOutlastsAcknowledgementsAndAKillButNoErasure(t *testing.T) {
 	other.start()
 	eventually(t, "the catch-up", func() bool { return other.status().Mail.CaughtUp })
 	other.expectLog("", "sent node-0 node-1 delivered unknown")
+	if table := other.do("export"); strings.Contains(table, ",false,") {
+		t.Errorf("the node cannot know that the letter was not urgent:\n%s", table)
+	}
+}
+
+func TestALetterThatSettlesAfterARestartStaysInItsWritersLog(t *testing.T) {
+	t.Parallel()
+	members := line(t, 3)
+	clinic, home := members[0], members[2]
+	clinic.do("person", "add", "ana")
+	home.kill()
+	owners, hers := clinic.do("send", home.name, "too late"), clinic.do("send", home.name, "too late", "--person", "ana")
+	clinic.try("", "cancel", owners) // nobody knows yet whether that came in time
+	clinic.try("", "cancel", hers, "--person", "ana")
+	clinic.do("person", "add", "bo")
+	clinic.do("send", "bo@"+clinic.name, "to be erased", "--wait")
+	clinic.do("person", "remove", "bo") // the log is then written again, without the bodies and fields of failed letters
+	eventually(t, "the erasure", func() bool { return !clinic.hasOnDisk("to be erased") })
+	clinic.end(os.Interrupt)
+	clinic.start()
+	home.start()
+	eventually(t, "the clinic to open", func() bool { return clinic.status().Mail.CaughtUp })
+	clinic.do("cancel", owners, "--wait")
+	clinic.do("cancel", hers, "--wait", "--person", "ana")
+	clinic.expectLog("", "sent node-0 node-2 failed expired", "sent node-0 bo@node-0 delivered")
+	clinic.expectLog("--person ana", "sent ana@node-0 node-2 failed expired")
 }
 
 func TestASmallNodesLogKeepsItsNewestLines(t *testing.T) {

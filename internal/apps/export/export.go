@@ -62,6 +62,7 @@ type sight uint8
 
 const (
 	shown     sight = iota
+	bare            // only its outcome is known
 	unsettled       // by the outbox's word, against which a line does not count: its outcome may not be safe to show yet
 	erased
 )
@@ -124,7 +125,7 @@ func (t *Table) AddOutcome(o *mail.Outcome, mayBeErased func() bool) {
 	if r := t.byID[key{o.ID, logbook.Sent}]; r != nil {
 		r.outcome = max(r.outcome, outcome)
 	} else if !mayBeErased() {
-		r = &row{id: o.ID, with: unique.Make(string(o.To)), kind: logbook.Sent, outcome: outcome, delayS: -1}
+		r = &row{id: o.ID, with: unique.Make(string(o.To)), kind: logbook.Sent, outcome: outcome, sight: bare, delayS: -1}
 		if t.byID[key{o.ID, logbook.Sent}], t.undated = r, append(t.undated, r); len(t.undated) > t.MostUndated {
 			delete(t.byID, key{t.undated[0].id, logbook.Sent})
 			t.undated[0], t.undated = nil, t.undated[1:]
@@ -174,7 +175,10 @@ func (t *Table) Write(w io.Writer, withSent bool) error {
 }
 
 func (t *Table) cells(r *row) []string {
-	date, doubt, delay := "", "unknown", ""
+	date, doubt, delay, urgent := "", "unknown", "", ""
+	if r.sight != bare {
+		urgent = strconv.FormatBool(r.urgent)
+	}
 	if r.date != 0 {
 		date, doubt = time.Unix(r.date, 0).UTC().Format(time.RFC3339), doubts[r.dateIs]
 	}
@@ -188,7 +192,7 @@ func (t *Table) cells(r *row) []string {
 	case logbook.Sent:
 		from, to = to, from
 	}
-	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), strconv.FormatBool(r.urgent), outcomes[r.outcome][0], outcomes[r.outcome][1], delay, asText(r.text)}
+	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), urgent, outcomes[r.outcome][0], outcomes[r.outcome][1], delay, asText(r.text)}
 }
 
 // asText also keeps a spreadsheet from making a number or a date of a text, such as a telephone number.

@@ -50,6 +50,9 @@ type Logbooks struct {
 	lines   int           // that wait
 	due     time.Duration // when they are written even by themselves
 	retryAt time.Duration // and before which they are not
+
+	people   []mail.Person // as of peopleAt, since one event can settle many letters
+	peopleAt time.Duration
 }
 
 // A book is the index of one tray's rows, oldest first.
@@ -79,6 +82,21 @@ func Budget(tables *state.Store) int {
 // Settled implements [mailbox.Scribe].
 func (l *Logbooks) Settled(now time.Duration, author mail.Tray, w *mail.Waiting) {
 	l.add(now, author, OfLetter(w, l.wall()))
+}
+
+// IsAuthor implements [mailbox.Scribe].
+func (l *Logbooks) IsAuthor(now time.Duration, tray mail.Tray) bool {
+	tables, err := l.node.State(now)
+	if l.peopleAt != now {
+		l.people, _ = l.node.People().All(now) // a disk that cannot be read has the node start again
+		l.peopleAt = now
+	}
+	for _, p := range l.people {
+		if p.Tray == tray {
+			return true
+		}
+	}
+	return tray == mail.PorterTray || err == nil && tables.HidesOwner(tray, state.Beginning)
 }
 
 // Freeing is told of a tray's entries in the event that is about to free them.

@@ -10,6 +10,8 @@ import (
 // A Scribe is told of each outcome as that is written, while the outbox still knows the letter's age. It must not call the outbox.
 type Scribe interface {
 	Settled(now time.Duration, author mail.Tray, letter *mail.Waiting)
+	// IsAuthor reports whether a tray is, or was, of somebody who writes letters here.
+	IsAuthor(now time.Duration, tray mail.Tray) bool
 }
 
 // describe is for a letter that is not filed.
@@ -24,8 +26,9 @@ func (o *Outbox) tellScribe(now time.Duration, m *message) {
 		return
 	}
 	w, author := o.describe(now, m, o.reporter.outcome(m, finals)), mail.OwnTray
-	if m.trailer.Fields().FromPerson != "" {
-		author = m.tag.Author()
+	// The log keeps no trailer of a failed letter. Its tag then names its author, or a random tray if it is the owner's.
+	if tray := m.tag.Author(); m.trailer.Fields().FromPerson != "" || m.trailer == "" && tray.Personal() && o.Scribe.IsAuthor(now, tray) {
+		author = tray
 	}
 	o.Scribe.Settled(now, author, &w)
 }
