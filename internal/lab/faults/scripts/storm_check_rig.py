@@ -6,7 +6,9 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from storm_record_rig import CHOICES, CODES, FINAL, INF, LOSSES, word
+from storm_record_rig import CHOICES, CODES, FINAL, FOREVER, INF, LOSSES, ROLE, word
+from storm_limits_rig import Limits
+from storm_services_rig import check_services, resolve_roles
 
 
 def load(folder: Path) -> list[dict]:
@@ -22,11 +24,13 @@ class Letter:
         self.tries, self.ids, self.seen, self.reads, self.cancel, self.alert = [], set(), [], [], INF, None
         self.for_nobody = INF  # when its sender was first told that there is no such person
 
-    def sum_up(self) -> None:
-        """It was taken between `start` and `end`, by one of `maybe`. `end` is infinite if no answer said so."""
+    def sum_up(self, may_be_lost: Callable[[dict], bool]) -> None:
+        """It was taken between `start` and `end`, by one of `maybe`. `end` is infinite if no answer said so.
+        If every disk that took it may have been lost, a repeat may have been taken as new."""
         self.who, self.person = self.tries[0].get("who", ""), self.tries[0].get("person", "")
+        self.role = self.tries[0].get("role")
         self.writer = "guest" if self.who.startswith("guest") else self.who
-        self.ok = min((t for t in self.tries if t["status"] == 202), key=lambda t: t["e"], default=None)
+        self.ok = min((t for t in self.tries if t["status"] == 202), key=lambda t: (may_be_lost(t), t["e"]), default=None)
         self.end = self.ok["e"] if self.ok else INF
         self.maybe = [t for t in self.tries if t["status"] in (0, 202, 500) and t["s"] <= self.end]
         self.start = min((t["s"] for t in self.maybe), default=INF)
@@ -34,10 +38,19 @@ class Letter:
         self.latest = self.end + max((t["deadline"] for t in self.maybe), default=0)
 
 
+def overtaker(newest: dict, m: Letter, taken: float) -> Letter | None:
+    """Notes that a reader got `m`, and returns a later letter that it had before. Mail to a member's own name may pass mail to its role."""
+    later = [x for role in {m.role, ROLE} if (x := newest.get((m.src, role))) and taken < x.start]
+    if m.start < INF and m.start >= getattr(newest.get((m.src, m.role)), "start", 0):
+        newest[m.src, m.role] = m
+    return later[0] if later else None
+
+
 def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested: Counter, troubled: Callable, piece: Callable) -> None:
     """The promises on fields, people, readers, forwards, conversations, couriers, waiting_for, roll calls and bulletins."""
     setup = by["setup"][0]
     t0, plan, friends, settled, faults = setup["s"], setup["plan"], setup["friends"], by["calm"][-1]["ok"], by["fault"]
+    gone = {f["n"] for f in faults if f["e"] == FOREVER}
     DISK = ("full", "readonly", "eio", "freeze")
 
     def hit(names: Sequence[str], kinds: Sequence[str], s: float, e: float) -> bool:
@@ -57,12 +70,12 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
         if x.get("role") != "peek":
             key = x["n"], x.get("guest", x["who"]), x.get("reader", "")
             shown[key] += [(x["s"], x["e"], row) for row in x["rows"]]
-            drained[key] += [x["s"]] * (not x["rows"])
+            drained[key] += [x["s"]] * (not x["rows"] and not (x.get("partial") and key[2].startswith("visitor")))  # a new reader waits for the earlier mail
     for x in by["hook"]:
         tested["FW4"] += 1
         if not x["right"]:
             flag("FW4/FW8 wrong token or key", x["n"], "", x["s"])
-        if x["kind"] == "message" and x["status"] == 204:
+        if x["kind"] == "message" and x["status"] == 204 and x["who"] != "retired":
             shown[x["n"], x["who"], "hook"].append((x["s"], x["e"], x["row"]))
     boxes, got = defaultdict(dict), defaultdict(dict)
     for key, rows in shown.items():
@@ -84,8 +97,8 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
             tested.update(("O16", "PE2", "PE4"))
             by_id.setdefault(id, m).ids.add(id)
             first = m.tries[0]
-            want = {"type": first.get("type"), "reply_to": first.get("reply_to"), "ask": first.get("ask"), "person": m.person, "from_person": m.writer}
-            if {k: v for k, v in want.items() if v} != {k: v for k, v in more.items() if k != "recovered"}:
+            want = {"type": first.get("type"), "reply_to": first.get("reply_to"), "ask": first.get("ask"), "person": m.person, "from_person": m.writer, "role": m.role}
+            if {k: v for k, v in want.items() if v} != {k: v for k, v in more.items() if k not in ("recovered", "muted")}:
                 flag("O16/PE4 wrong fields", m, f"{more} for {want}", e)
             if person != m.person:
                 flag("PE2/B3 mail in another's inbox", m, f"for {m.person!r}, shown to {key}", e)
@@ -94,10 +107,8 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
             if m.alert and age < (s - m.taken) * 0.98 - 1.5 and reader != "hook":
                 flag("I6 an alert's age is too low", m, f"{age} at {s - t0:.2f}", e)
             tested["I14"] += bool(m.alert)
-            if src in newest and m.taken < newest[src].start and not more.get("recovered"):
-                flag("I14 later mail passed an alert" if m.alert else "B5/FW8 a reader got mail out of order", m, f"{key}, after {newest[src].tag}", e)
-            elif src not in newest or m.start >= newest[src].start:
-                newest[src] = m
+            if (later := overtaker(newest, m, m.taken)) and not more.get("recovered"):
+                flag("I14 later mail passed an alert" if m.alert else "B5/FW8 a reader got mail out of order", m, f"{key}, after {later.tag}", e)
     acks = defaultdict(list)
     pages = {(x["n"], x["who"], x["reader"], x["number"]): x["e"] for x in by["page"]}
     for x in by["ack"]:
@@ -106,7 +117,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
         for who, desk in own["desks"].items():
             readers = desk["readers"] + ["hook"] * desk["hook"]
             everything = {id for (node, w, _), ids in got.items() if (node, w) == (n, who) for id in ids}
-            for reader in readers if settled else []:
+            for reader in readers if settled and n not in gone else []:
                 tested["FW3" if reader == "hook" else "RD1"] += len(everything)
                 for id in everything - set(got[n, who, reader]):
                     flag("FW3/FW9 a message was not forwarded" if reader == "hook" else "RD1 a reader missed what another got", by_id.get(id, n), f"{id} {who!r} {reader!r}", boxes[id][who] + 60)
@@ -152,7 +163,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
     for x in by["error"]:
         if x["code"] == "no_such_person" and (x["n"], x["who"], x["s"]) in refused:
             continue
-        if x["who"] in plan[x["n"]]["desks"] and (x["code"] in ("no_such_person", "unauthorized") or x["code"] == "forbidden" and x["call"] != "bulletins"):
+        if x["who"] in plan[x["n"]]["desks"] and (x["code"] in ("no_such_person", "unauthorized") or x["code"] == "forbidden" and x["call"] not in ("bulletins", "health")):
             if not renewing(x):
                 flag("PE14/TK5 a good token is refused", x["n"], f"{x['who']} {x['call']} {x['text']}", x["s"])
     stays = defaultdict(dict)
@@ -181,7 +192,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
             return
         if delivered < INF and surely_lacks(m, m.start, delivered) or m.to == m.src and surely_lacks(m, m.start, m.end):
             flag("PE7 mail for nobody is accepted at its own node, or called delivered", m, "", delivered)
-        for x in last_words.get(m, []) if settled else []:
+        for x in last_words.get(m, []) if settled and not {m.src, m.to} & gone else []:
             if m.for_nobody < INF and not x["for_nobody"]:
                 flag("PE7 the last word does not say that there is no such person", m, "", x["e"])
             elif not x["for_nobody"] and m.cancel == INF and x["e"] < m.soonest and surely_lacks(m, m.start, x["e"]):
@@ -196,7 +207,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
         if where and any(o[2] == "expired" for o in m.seen):
             flag("D3 expired, but a reader got it", m)
         judge_absence(m, delivered)
-        if m.writer == "guest" and m.ok and m.person != "guest" and not where and settled and m.person in plan[m.to]["desks"] and not any(o[2] == "unknown" for o in m.seen):
+        if m.writer == "guest" and m.ok and m.person != "guest" and not where and settled and not {m.src, m.to} & gone and m.person in plan[m.to]["desks"] and not any(o[2] == "unknown" for o in m.seen):
             flag("PE6 a removed person's message never came", m)
         for who, stay in stays[m.to].items() if m.person == "guest" else ():
             tested["PE8"] += who in where
@@ -217,28 +228,28 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
             since |= {row[1]: x["s"] for row in x["rows"] if row[0] in ("received", "sent") and row[1] not in since}
             if before["kept"] and not x["kept"] and not hit([n], LOSSES, before["s"], x["e"]):
                 flag("P4/A8 the conversations are not kept, with no lost disk", n, repr(who), x["e"])
-            elif not x["rows"] and (gone := [since.pop(id) for id in set(since) - edition]) and not cut and not hit([n], LOSSES, min(gone) - 5, x["e"]):
-                flag("P4/A8 entries have left the conversations, with no gap", n, f"{who!r} {len(gone)}", x["e"])
+            elif not x["rows"] and (left := [since.pop(id) for id in set(since) - edition]) and not cut and not hit([n], LOSSES, min(left) - 5, x["e"]):
+                flag("P4/A8 entries have left the conversations, with no gap", n, f"{who!r} {len(left)}", x["e"])
             for kind, id, other, state, body in x["rows"]:
                 m = by_id.get(id)
                 tested["P4"] += 1
                 received |= {id} if kind == "received" else set()
                 states |= {id: state} if kind in ("sent", "outcome") and state else {}
-                if m and kind == "received" and (who not in boxes[id] and settled or other != (m.writer + "@") * bool(m.writer) + m.src or body != [m.tag, m.sum]):
+                if m and kind == "received" and (who not in boxes[id] and settled and n not in gone or other != (m.writer + "@") * bool(m.writer) + m.src or body != [m.tag, m.sum]):
                     flag("P4/PE2 a wrong entry in the conversations", m, f"{who!r} {other}", x["e"])
                 if m and kind in ("sent", "outcome") and (m.who != who or state in FINAL and {o[2] for o in m.seen if o[2] in FINAL} - {state}):
                     flag("P1 a wrong label in the conversations", m, f"{who!r} {state} at {x['e'] - t0:.2f}", x["e"])
-        for id, e in got[n, who, ""].items() if settled else ():
+        for id, e in got[n, who, ""].items() if settled and n not in gone else ():
             if id not in received and not hit([n], LOSSES + DISK, e - 90, e + 30) and not any(x["full"] or not x["kept"] and abs(x["s"] - e) < 10 for x in xs):
                 flag("P4 the conversations lack a received message", by_id.get(id, n), repr(who), e)
-        for m in letters.values() if settled else ():
-            if (m.src, m.who) == (n, who) and m.ok and m.ok.get("say") and (last := [o[2] for o in m.seen if o[3] == "final"]) and states.get(m.ok["id"]) != last[0]:
+        for m in letters.values() if settled and n not in gone else ():
+            if (m.src, m.who) == (n, who) and m.ok and m.ok.get("say") and (last := [o[2] for o in m.seen if o[3] == "final"]) and states.get(m.ok["id"], "pending") != last[0]:
                 dropped = who and any(row[0] == "gap" for x in xs for row in x["rows"])
                 flag("P11 a person's conversations were cut, and lack an outcome" if dropped else "P4/P12 the conversations lack a sent message or its outcome", m, f"{who!r} {states.get(m.ok['id'])}")
 
     # Couriers, never_left and waiting_for.
     wishes = {x["id"] for x in by["wish"] if x["status"] in (0, 200, 500)}
-    asks = lambda m, t: not m.alert and (plan[m.src]["couriers"] if t.get("couriers") is None else t["couriers"])
+    asks = lambda m, t: not m.alert and not m.role and (plan[m.src]["couriers"] if t.get("couriers") is None else t["couriers"])
     told = [(x, by_id.get(x["id"]), word(x), None, x.get("more", {})) for x in by["state"] if x["status"] == 200]
     told += [(x, by_id.get(row[0]), row[1], row[2], row[4]) for x in by["outbox"] for row in x["rows"]]
     once, carried = set(), defaultdict(dict)
@@ -267,13 +278,14 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
             continue
         tested["D11 " + why] += 1
         near = [m.to, *friends.get(m.to, [])]
-        if why == "room" and not setup["small"] and m.to not in crowded and not hit(near, DISK, s - 90, e):
+        dormant = any(f.get("n") in (setup["members"] if m.role else [m.to]) and f["kind"] in LOSSES and f["s"] < e and f["whole"] > m.start for f in faults)  # or behind such mail
+        if why == "room" and not setup["small"] and m.to not in crowded and not dormant and not hit(near, DISK, s - 90, e):
             flag_once("D11 waits for room, and there is room", m, "", e)
         elif why == "friends" and m.arrived < INF:
             flag_once("D11 stopped by its destination, and arrived", m, "", e)
         elif why == "name" and m.to != "nobody" and m.start < s - 3 and m.to in piece(int(s))[0][m.src]:
             flag_once("D11 waits for a name that has been in reach for 30 s", m, "", e)
-        elif why in ("friends", "room") and m.to == "nobody" or why not in ("name", "answer", "room", "turn", "friends", "copies"):
+        elif why in ("friends", "room") and m.to == "nobody" or why not in ("name", "answer", "room", "turn", "friends", "copies", "history", "members"):
             flag_once("D11 a wrong waiting_for", m, why, e)
         if state == "pending" and m.ok and asks(m, m.ok) and m.end < s - 37 and any(f.get("n") == m.to and f["kind"] in ("shifts", "kill", "power") and f["s"] < s - 37 and f["e"] > e for f in faults):
             helpers = [c for c in friends[m.src] if c in piece(int(s))[0][m.src] & piece(int(s) - 5)[0][m.src] and plan[c]["carry_for"] != "nobody"]
@@ -352,7 +364,8 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
                     flag("BU2 a bulletin that nobody sent", n, tag, x["s"])
                     continue
                 if tag in seen or b["e"] < newest.get(src, 0):
-                    flag("BU7 a bulletin came twice" if tag in seen else "BU7 a bulletin out of order", n, tag, x["e"])
+                    late = "BU7 an ended bulletin out of order" if any(y["s"] < x["e"] for y in ends[id]) else "BU7 a bulletin out of order"
+                    flag("BU7 a bulletin came twice" if tag in seen else late, n, tag, x["e"])
                 if not x["s"] - b["e"] - 1.5 <= age <= x["e"] - b["s"] + 1.5 or abs(age + left - b["life"]) > 0.1:
                     flag("BU11 a bulletin's age is wrong", n, f"{tag} {age} of {x['e'] - b['s']:.2f}", x["e"])
                 seen.add(tag)
@@ -380,28 +393,34 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
 
 
 def check(events: list[dict]) -> tuple[dict, Counter]:
-    """Returns the breaches by promise, and how often each promise was put to the test."""
-    by, bad, tested = defaultdict(list), defaultdict(list), Counter()
+    """Returns the breaches by promise, each with its tags, its text and the stated limit that it meets, if any. Also returns how often each promise was put to the test."""
+    by, bad, found, tested = defaultdict(list), defaultdict(list), [], Counter()
     for x in events:
         by[x["k"]].append(x)
     setup, faults = by["setup"][0], by["fault"]
+    gone = {f["n"] for f in faults if f["e"] == FOREVER}
+    resolve_roles(by)
     t0, friends, settled = setup["s"], setup["friends"], by["calm"][-1]["ok"]
     overdue = [(x["s"] + 31, INF if x is by["calm"][-1] else x["e"]) for x in by["calm"]]  # 30 s into a calm, to its end
     at, crowded = defaultdict(list), [x for x in by["look"] if x["used"] > 0.9]
     for f in faults:
         at[f.get("n")].append(f)
+        f["whole"] = f["e"]  # a loss lasts until the node has caught up
+        if f["kind"] in LOSSES and by["look"]:
+            f["whole"] = min((x["e"] for x in by["look"] if x["n"] == f["n"] and x["open"] and x["s"] > f["e"]), default=INF)
+
+    limits = Limits(by)
 
     def context(role: str, n: str, since: float, until: float) -> set[str]:
         tags = {f"{f['kind']}@{role}" + ("" if f.get("covered", 1) and f.get("links", 1) else "(bare)") for f in at[n]
-                if f["kind"] in LOSSES + ("full", "readonly", "eio", "freeze", "refriend") and f["e"] > since - 3 and f["s"] < until}
-        tags |= {f"restore@{role}" for x in by["renewed"] if x["n"] == n and x["e"] > since - 3 and x["s"] < until}  # that lasts until it has caught up
+                if f["kind"] in LOSSES + ("full", "readonly", "eio", "freeze", "refriend", "gone", "withdraw") and f["whole"] > since - 3 and f["s"] < until}
         return tags | ({f"small-friends@{role}"} if set(friends.get(n, ())) & set(setup["small"]) else set())
 
     def flag(promise: str, m: Letter | str, text: str = "", t: float = INF) -> None:
         if isinstance(m, Letter):
             since = min(x["s"] for x in m.tries)
             tags = context("src", m.src, since, t) | context("dst", m.to, since, t) | {"self"} & {"self" * (m.src == m.to)} | ({"alert"} if m.alert else set())
-            tags |= {mark for mark in ("recovered", "carried", "couriers", "unasked") if getattr(m, mark, False)}
+            tags |= {mark for mark in ("recovered", "carried", "couriers", "unasked", "role") if getattr(m, mark, False)}
             tags |= {"full-inbox@dst"} if any(x["n"] == m.to and since - 15 < x["s"] < t for x in crowded) else set()
             tags |= {"copies=1"} if m.ok and m.ok.get("copies") == 1 else set()
             states = [f"{next(g)[1] - t0:.2f}:{w}" for w, g in itertools.groupby(sorted(m.seen), lambda o: o[2])]
@@ -409,7 +428,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
                     f"{' keyed' * bool(m.tries[0].get('key'))}{f' cancel {m.cancel - t0:.2f}' * (m.cancel < INF)} states {states[:6]} read {[round(x - t0, 2) for x in m.reads[:3]]} {text}")
         else:
             tags, text = context("node", m, t - 40, t), f"{m} at {t - t0:.2f} {text}"
-        bad[promise].append((" ".join(sorted(tags)), text))
+        found.append((promise, " ".join(sorted(tags)), text, m, t))
 
     def troubled(n: str, s: float, e: float) -> bool:
         return any(f["s"] - 0.1 < e and f["e"] > s for f in at[n] if f["kind"] != "refriend")
@@ -431,7 +450,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             flag("A6 one id for two messages", m)
 
     for m in letters.values():
-        m.sum_up()
+        m.sum_up(limits.may_be_lost)
         for t in m.tries:
             if reused := t.get("key") and t["key"] != m.tag:
                 tested["I3"] += t["status"] == 400
@@ -446,7 +465,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
                 if t is m.ok and len(m.tries) == 1 and t["copies"] < min(3, 1 + len(friends[m.src])) and not setup["small"] and t["e"] - t["s"] < 1.9 and not any(
                         f["s"] < t["e"] and f["e"] + 32 > t["s"] for f in faults if {f.get("n"), *sum(f.get("ways", []), [])} & {m.src, *friends[m.src]}):
                     flag("A2 too few copies in calm", m)
-            elif t["status"] in (400, 413) and not reused and not (m.who and t["urgent"] and t["size"] > 11000) and t.get("code") != "no_such_person":
+            elif t["status"] in (400, 413) and not reused and not (m.who and t["urgent"] and t["size"] > 11000) and t.get("code") != "no_such_person" and not (m.role and set(setup["members"]) <= {m.src, *gone}):
                 flag("O8 a good offer is called bad", m, str(t.get("code")))
             elif t["status"] in (429, 507) and m.end < t["s"]:
                 flag("I1 in a batch, a repeat is refused" if "batch" in t else "I1 a repeat of an accepted key is refused", m, str(t["status"]), t["e"])
@@ -455,12 +474,12 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
     batches = defaultdict(list)
     for x in by["offer"]:
         if "batch" in x:
-            batches[(x["n"], x.get("who")), x["batch"], x["to"]].append(x)
+            batches[(x["n"], x.get("who")), x["batch"], x["to"], x.get("role")].append(x)
     for rows in batches.values():
         tested["I4"] += 1
         tested["I5"] += any(x["status"] == 429 for x in rows)
         for a, b in zip(rows, rows[1:]):
-            if a["status"] == 429 and b["status"] == 202 and letters[b["tag"], b["to"]].ok is b:
+            if a["status"] == 429 and b["status"] == 202 and (not a.get("person") or a["person"] == b.get("person")) and letters[b["tag"], b["to"]].ok is b:
                 flag("I5 accepted after a 429 in its batch", letters[b["tag"], b["to"]])
 
     # Inboxes. `row` is a node's inbox in the order in which it was first shown. Its mail to itself is a row apart, as no order between senders is promised.
@@ -468,7 +487,10 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
     for x in by["page"] + by["ack"]:
         steps[x["n"], x.get("who", ""), x.get("reader", "")].append(x)
     empty = defaultdict(list)
-    for ((n, who, reader), history), own in itertools.product(sorted(steps.items()), (False, True)):
+    half_open = {x["n"] for x in by["page"] if x.get("partial")}  # those keep only each sender's order
+    groups = lambda n: [{x} for x in friends] if n in half_open else [set(friends) - {n}, {n}]
+    for (n, who, reader), history, senders in ((key, history, senders) for key, history in sorted(steps.items()) for senders in groups(key[0])):
+        own = senders == {n}
         row, place, reach, sure, maybe, handled = [], {}, {0: 0}, 0, 0, set()
         for x in sorted(history, key=lambda x: x["s"]):
             if x["k"] == "ack":
@@ -480,7 +502,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             if len(x["rows"]) > x["limit"]:
                 flag("C7 page too long", n, "", x["s"])
             expect, slack = max(reach[x["after"]], sure), max(reach[x["after"]], maybe)
-            for id, src, tag, total, hops, urgent, age, *more in (r for r in x["rows"] if (r[1] == n) == own):
+            for id, src, tag, total, hops, urgent, age, *more in (r for r in x["rows"] if r[1] in senders or own and r[1] not in friends):
                 m = letters.get((tag, n))
                 if not m or m.src != src or m.sum != total:
                     flag("B3/D1 wrong peer, sender or body", n, f"{tag} from {src}", x["s"])
@@ -517,19 +539,16 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
                 if x["role"] == "main":
                     handled.add(m)
             reach[x["number"]] = expect
-            if not x["rows"]:
+            if not x["rows"] and not x.get("partial"):
                 if slack < len(row):
                     flag("C1/K3 an empty page, though a shown message is not acknowledged", row[slack], f"at {x['s'] - t0:.2f} cursor={bool(x['after'])}", x["e"])
                 own and empty[n, who, reader].append(x["s"])
         newest = {}
         for m in row:
             tested["B5"] += 1
-            last = newest.get(m.src)
-            if last and m.end < last.start:
-                flag("B5/D8 out of order", m, f"after {last.tag}, offered {last.start - t0:.2f}", m.first[1])
-            elif m.start < INF and (not last or m.start >= last.start):
-                newest[m.src] = m
-        for (_, _, to), rows in batches.items():
+            if later := overtaker(newest, m, m.end):
+                flag("B5/D8 out of order", m, f"after {later.tag}, offered {later.start - t0:.2f}", m.first[1])
+        for (_, _, to, _), rows in batches.items():
             ms = [m for x in rows if to == n and (m := letters[x["tag"], to]) in place and len(m.maybe) == 1 and m.maybe[0] is x]
             for a, b in zip(ms, ms[1:]):
                 if place[a] > place[b]:
@@ -556,7 +575,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             m = letters[a["tag"], to]
             id and name(m, id)
             m.seen.append((x["s"], x["e"], reason or ("pending" if state == "unsent" else state), "alert"))
-            if x["final"] and (reason or state) not in FINAL and settled:
+            if x["final"] and (reason or state) not in FINAL and settled and not {x["n"], to} & gone:
                 flag("I6 an alert never settled", m, state)
     for x in by["state"]:
         m = by_id[x["id"]]
@@ -567,7 +586,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
         elif x["status"] == 200:
             m.seen.append((x["s"], x["e"], word(x), "final" if x["final"] else "sent"))
             tested["D10"] += x["cancel"]
-            if x["to"] != m.to or (x["state"] == "failed") != bool(x["reason"]):
+            if x["to"] not in (m.role or m.to, "" if x["reason"] == "unknown" else None) or (x["state"] == "failed") != bool(x["reason"]):
                 flag("D7 wrong name or reason", m)
             if x["cancel"] and x["state"] == "pending":
                 flag("D10 pending after a cancel", m, "", x["e"])
@@ -577,7 +596,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
     for x in by["outcomes"]:
         if len(x["rows"]) > 1024:
             flag("C7 a page of outcomes is too long", x["n"], str(len(x["rows"])), x["s"])
-        if not x["rows"]:
+        if not x["rows"] and not x.get("partial"):
             drained[x["n"], x.get("who", "")].append(x["s"])
         for id, w, to in x["rows"]:
             if m := by_id.get(id):
@@ -587,6 +606,10 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
         for id, w, *_ in x["rows"]:
             if m := by_id.get(id):
                 m.seen.append((x["s"], x["e"], w, "outbox"))
+    for x in by["export"]:
+        for _, _, direction, _, _, id, _, state, reason, *_ in x["rows"]:
+            if direction == "sent" and (m := by_id.get(id)):
+                m.seen.append((x["s"], x["e"], reason or state, "export"))
     for x in by["state"] + by["outcomes"] + by["talk"]:
         for m in filter(None, map(by_id.get, x["for_nobody"])):
             m.for_nobody = min(m.for_nobody, x["e"])
@@ -594,6 +617,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
         m.reads.sort()
         words = {o[2] for o in m.seen}
         first = {w: min(o[1] for o in m.seen if o[2] == w) for w in words}
+        m.delivered = min((o[1] for o in m.seen if o[2] == "delivered" and (o[3] != "export" or m.src != m.to)), default=INF)  # the export lists mail to oneself before its 202
         m.settled = min((first[w] for w in FINAL if w in first), default=INF)
         m.open_until = max((o[0] for o in m.seen if o[2] in ("pending", "unconfirmed") and o[3] != "alert"), default=0)
         m.seen = [(o[0] or o[1], *o[1:]) for o in m.seen]
@@ -603,8 +627,8 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
         if "404" in words:
             flag("B2/A1 accepted, and then 404", m, "", first["404"])
         if "delivered" in words and not m.reads:
-            m.person == "guest" or flag("B2/D2 delivered but never in the inbox", m)  # a guest's inbox is erased, and check_features judges her mail
-        elif "delivered" in words and (i := bisect.bisect(empty[m.shelf], first["delivered"])) < len(empty[m.shelf]) and empty[m.shelf][i] < m.first[0]:
+            m.person == "guest" or m.to in gone or flag("B2/D2 delivered but never in the inbox", m)  # a guest's inbox is erased, and check_features judges her mail
+        elif "delivered" in words and (i := bisect.bisect(empty[m.shelf], m.delivered)) < len(empty[m.shelf]) and empty[m.shelf][i] < m.first[0]:
             flag("D2 delivered, but the inbox did not show it yet", m, f"empty at {empty[m.shelf][i] - t0:.2f}", m.first[1])
         if "expired" in words and m.reads:
             flag("D3 expired but arrived", m, "", max(first["expired"], m.reads[0]))
@@ -637,7 +661,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
                 flag("D12 an outcome is not in the list", m, str(feed))
             elif came < INF and (i := bisect.bisect(drained[m.src, m.who], said)) + 1 < len(drained[m.src, m.who]) and drained[m.src, m.who][i + 1] < came - 1:
                 flag("D12 an outcome came late in the list", m, "", came)
-            if m.to != "nobody":
+            if not {m.src, m.to} & {"nobody", *gone}:
                 tested["T2/T3/T4"] += 1
                 for s, e in overdue:
                     if late := [o[0] for o in m.seen if o[2] in ("pending", "unconfirmed") and o[3] in ("sent", "outbox", "final") and m.end < s - 29 and s < o[0] < e]:
@@ -648,7 +672,8 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
         if x["status"] == 503:
             closed[x["n"]].append(x["s"])
 
-    def piece(t: int) -> tuple[dict[str, set[str]], list[str]]:
+    def piece(t: int) -> tuple[dict[str, set[str]], list[str], dict[str, set[str]]]:
+        """For each node, the open nodes that have been in its reach for 32 s; the faults; and those nodes with the half-open ones."""
         if t not in pieces:
             on = [f for f in faults if f["s"] < t + 1 and f["e"] > t - 32]
             down = {f["n"] for f in on if "n" in f and (f["kind"] not in ("full", "readonly", "eio", "freeze", "refriend") or f.get("restarted", 0) > t - 32)}
@@ -658,7 +683,8 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
                 for n in (both := part[a] | part[b]):
                     part[n] = both
             ends = {n for n in friends if not troubled(n, t - 32, t + 1) and not any(t - 32 < s < t + 1 for s in closed[n])}
-            pieces[t] = {n: part[n] & ends if n in ends else set() for n in friends}, sorted({f"{f['kind']}@{f['n']}" for f in on if "n" in f})
+            pieces[t] = {n: part[n] & ends if n in ends else set() for n in friends}, sorted({f"{f['kind']}@{f['n']}" for f in on if "n" in f}), {
+                n: {x for x in part[n] if not troubled(x, t - 32, t + 1) and not troubled(n, t - 32, t + 1)} for n in friends}
         return pieces[t]
     for m in letters.values():
         for s, e, w, source in m.seen:
@@ -681,10 +707,10 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             slept(x, m.settled if x["cancel"] else min((o[1] for o in m.seen if o[2] != "pending"), default=INF), "/v1/sent", m)
     for x in by["page"]:
         if x["rows"] and (m := by_id.get(x["rows"][0][0])) and m.reads and m.reads[0] == x["e"]:
-            slept(x, min((o[1] for o in m.seen if o[2] == "delivered"), default=INF), "/v1/inbox", m)
+            x.get("partial") or slept(x, m.delivered, "/v1/inbox", m)
     for x in by["outcomes"]:
         if x["rows"] and (m := by_id.get(x["rows"][0][0])):
-            slept(x, min((o[1] for o in m.seen if o[2] == x["rows"][0][1]), default=INF), "/v1/outcomes", m)
+            slept(x, min((o[1] for o in m.seen if o[2] == x["rows"][0][1] and o[3] != "export"), default=INF), "/v1/outcomes", m)
     mine = defaultdict(list)
     for m in letters.values():
         if m.ok and m.open_until:
@@ -696,7 +722,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             flag("D11 the outbox repeats or is out of order", x["n"], "", x["s"])
         listed = set(listed)
         for m in mine[x["n"], x.get("who", "")]:
-            if m.end < x["s"] and m.open_until > x["e"] and m not in listed:
+            if m.end < x["s"] and m.open_until > x["e"] and m not in listed and not (x.get("partial") and any(f["kind"] in LOSSES and m.start < f["e"] < x["e"] for f in at[m.src])):
                 flag("D11 the outbox lacks an open message", m, f"at {x['s'] - t0:.2f}", x["e"])
 
     # Errors and processes.
@@ -712,7 +738,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             flag("C3 a cursor has lost its place, with no lost disk", x["n"], x["call"], x["s"])
         elif x["status"] in (429, 503) and int(x["retry"] or 0) < 1:
             flag("O1 no Retry-After", x["n"], str(x), x["s"])
-        elif x["code"] in ("bad_cursor", "cloned", "internal", "bad_request") and "a person's urgent message" not in x["text"]:
+        elif x["code"] in ("bad_cursor", "cloned", "internal", "bad_request") and "a person's urgent message" not in x["text"] and "has no members" not in x["text"]:
             flag({"bad_cursor": "C3", "cloned": "K15"}.get(x["code"], "O9") + f" {x['code']} for {x['call']}", x["n"], x["text"], x["s"])
         elif x["status"] == 507 and not any(f["kind"] in ("full", "readonly", "eio") and f["s"] < x["e"] and f["e"] + 5 > x["s"] for f in at[x["n"]]):
             flag("O3 507 with room on the disk", x["n"], x["call"] + " " + x["text"], x["s"])
@@ -734,11 +760,14 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             flag("B7/O1 dropped for lack of room", x["n"], "", x["s"])
     if "plan" in setup:
         check_features(by, letters, by_id, flag, tested, troubled, piece)
+        check_services(by, letters, by_id, flag, tested, troubled, piece)
     for m in letters.values():
         if m.unknown:
             flag("D5/D6 unknown", m, "", m.unknown)
     for x in by["harness"]:
-        bad["(the harness failed)"].append(("", x["text"]))
+        bad["(the harness failed)"].append(("", x["text"], None))
+    for promise, tags, text, m, t in found:
+        bad[promise].append((tags, text, limits.explain(promise, m, t, letters)))
     return bad, tested
 
 
@@ -746,12 +775,16 @@ def report(events: list[dict], show: int, ignore: Sequence[str] = ()) -> bool:
     bad, tested = check(events)
     for promise in [p for p in bad if p.startswith(tuple(ignore))]:
         print(f"(left out: {len(bad.pop(promise))} of {promise})")
+    met = Counter(f"{limit}: {promise}" for promise, rows in bad.items() for _, _, limit in rows if limit)
+    bad = {promise: left for promise, rows in bad.items() if (left := [row for row in rows if not row[2]])}
     kinds = Counter(x["kind"] for x in events if x["k"] == "fault")
     print("faults:", dict(kinds), "\noffers:", dict(Counter(x["status"] for x in events if x["k"] == "offer")), "\ntested:", dict(sorted(tested.items())))
     print("seconds until all was settled:", [round(x["e"] - x["s"]) for x in events if x["k"] == "calm"])
+    for limit, count in sorted(met.items()):
+        print(f"- {limit}: {count}")
     for promise, rows in sorted(bad.items()):
         print(f"* {promise}: {len(rows)}")
-        for tags, count in sorted(Counter(t for t, _ in rows).items(), key=lambda p: len(p[0]))[:show]:
-            print(f"    {count} [{tags}] {next(text for t, text in rows if t == tags)}"[:420])
+        for tags, count in sorted(Counter(row[0] for row in rows).items(), key=lambda p: len(p[0]))[:show]:
+            print(f"    {count} [{tags}] {next(text for t, text, *_ in rows if t == tags)}"[:420])
     print("BROKEN:" if bad else "HOLDS:", f"{sum(map(len, bad.values()))} breaches in {tested['B2']} accepted messages and {sum(kinds.values())} faults")
     return bool(bad)

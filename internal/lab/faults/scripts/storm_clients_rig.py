@@ -1,14 +1,15 @@
 """The clients of storm_rig.py. Each node's are one process, and record all that they send and get."""
 from __future__ import annotations
 
-import argparse, base64, heapq, http.server, itertools, json, mmap, queue, random, subprocess, threading, time, traceback
+import argparse, base64, csv, heapq, http.server, io, itertools, json, mmap, queue, random, subprocess, threading, time, traceback
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
+from types import SimpleNamespace
 from typing import TYPE_CHECKING
 from urllib.parse import quote
 
-from storm_record_rig import Api, CHOICES, Record, TAGGED, address, carriage, digest, fields, for_nobody, now, spawn, word
+from storm_record_rig import Api, CHOICES, ROLE, Record, TAGGED, address, carriage, digest, fields, for_nobody, key_of, now, spawn, word
 
 if TYPE_CHECKING:
     from storm_town_rig import Node, Storm
@@ -49,13 +50,18 @@ class Client:
         size = r.choices([0, r.randrange(900), r.randrange(5000), r.randrange(65536), 65536], [40, 45, 12, self.o.large, self.o.large / 6])[0]
         tag = f"{self.prefix}.{next(self.count)}"
         body = (tag + "|").encode()
-        return {"tag": tag, "to": to, "body": body + r.randbytes(max(0, size - len(body))), "key": tag if r.random() < 0.5 else ""}
+        key = tag if r.random() < 0.5 else ""
+        return {"tag": tag, "to": to, "body": body + r.randbytes(max(0, size - len(body))), "key": key, "stamp": self.stamp() if key and r.random() < 0.7 else ""}
+
+    def stamp(self) -> str:
+        stamp = self.api("/v1/key-stamp")[1].get("stamp")
+        return "." + stamp if stamp else ""
 
     def note(self, r: random.Random, m: dict, deadline: int, urgent: bool, status: int, answer: dict, s: float, e: float, **more: object) -> None:
         id = answer.get("id") if status == 202 else None
         self.record("offer", n=self.n, tag=m["tag"], to=m["to"], sum=digest(m["body"]), size=len(m["body"]), key=m["key"], deadline=deadline, urgent=urgent,
-                    status=status, id=id, copies=answer.get("copies"), code=answer.get("code"), s=s, e=e, **more,
-                    **{k: m[k] for k in ("person", "type", "reply_to", "choice", "question") if m.get(k)})
+                    status=status, id=id, copies=answer.get("copies"), code=answer.get("code"), partial=answer.get("partial"), barred=answer.get("barred"), s=s, e=e, **more,
+                    **{k: m[k] for k in ("person", "type", "reply_to", "choice", "question", "stamp") if m.get(k)})
         if id:
             self.ids.append(id)
             if m["key"] == m["tag"] and len(m["body"]) < 5000:
@@ -68,7 +74,7 @@ class Client:
 
     def send(self, r: random.Random, m: dict, deadline: int, urgent: bool) -> int:
         query = "".join(f"&{k}={quote(v, safe='')}" for k, v in fields(m).items()) + {True: "&couriers=true", False: "&couriers=false", None: ""}[m.get("couriers")]
-        status, answer, s, e = self.api(f"/v1/{'conversations' if m.get('say') else 'send'}/{address(m)}?deadline={deadline}s{query}" + "&urgent=true" * urgent, m["body"], m["key"])
+        status, answer, s, e = self.api(f"/v1/{'conversations' if m.get('say') else 'send'}/{address(m)}?deadline={deadline}s{query}" + "&urgent=true" * urgent, m["body"], key_of(m))
         if status != -1:
             self.note(r, m, deadline, urgent, status, answer, s, e, couriers=m.get("couriers"), say=m.get("say"))
         return status
@@ -83,7 +89,7 @@ class Client:
                 to = [self.letter(r)["to"] for _ in range(3)]
                 batch = [m for m in (self.letter(r, r.choice(to)) for _ in range(r.choice([2, 5, 20, 60]))) if len(m["body"]) < 3000]
                 batch += [r.choice(self.keyed)] if self.keyed and r.random() < 0.3 else []
-                text = json.dumps({"messages": [{"to": address(m), "body": base64.b64encode(m["body"]).decode(), "key": m["key"], **fields(m)} for m in batch]})
+                text = json.dumps({"messages": [{"to": address(m), "body": base64.b64encode(m["body"]).decode(), "key": key_of(m), **fields(m)} for m in batch]})
                 status, answer, s, e = self.api(f"/v1/batch?deadline={deadline}s" + "&urgent=true" * urgent, text.encode())
                 serial, cost = next(self.count), len(batch) / 2 + 1
                 for i, m in enumerate(batch if status != -1 else []):
@@ -95,7 +101,8 @@ class Client:
             elif kind < 0.03 + self.o.alerts:
                 self.alert(r, max(deadline, 2), urgent)
             elif kind < 0.04 + self.o.alerts and self.keyed:
-                m = self.letter(r) | {"key": r.choice(self.keyed)["key"], "reuses": True}
+                used = r.choice(self.keyed)
+                m = self.letter(r) | {"key": used["key"], "stamp": used.get("stamp", "")}
                 self.send(r, m, deadline, urgent)
             elif kind < 0.1 + self.o.alerts and self.keyed:
                 self.send(r, r.choice(self.keyed[-r.choice([3, 50, 5000]):]), deadline, urgent)
@@ -119,7 +126,7 @@ class Client:
         extra = {k: v for k, v in fields(m).items() if k == "type" or "." in v}  # roll calls that reply to one name with no dot share a tally
         for _ in range(r.choice([1, 1, 2])):
             status, answer, s, e = self.api(f"/v1/alerts?deadline={deadline}s" + "&urgent=true" * urgent + f"&ask={quote(','.join(ask))}" * bool(ask)
-                                            + "".join(f"&{k}={quote(v, safe='')}" for k, v in extra.items()), text, m["tag"])
+                                            + "".join(f"&{k}={quote(v, safe='')}" for k, v in extra.items()), text, m["tag"] + m["stamp"])
             self.record("alert", n=self.n, tag=m["tag"], names=names, sum=digest(m["body"]), deadline=deadline, urgent=urgent, status=status, id=answer.get("id"), s=s, e=e,
                         ask=ask, **extra)
         if status == 202:
@@ -161,13 +168,14 @@ class Client:
                 self.sent(job[2], cancel=job[1] == "cancel")
 
     def outbox(self, final: bool = False) -> None:
-        start, cursor, rows = now(), "", []
+        start, cursor, rows, partial = now(), "", [], False
         while True:
             status, answer, _, e = self.api("/v1/outbox" + (f"?after={quote(cursor)}" if cursor else ""))
             if status != 200:
                 return
+            partial = partial or answer.get("partial")
             if not answer["messages"]:
-                return self.record("outbox", n=self.n, s=start, e=e, rows=rows, final=final)
+                return self.record("outbox", n=self.n, s=start, e=e, rows=rows, final=final, partial=partial)
             rows, cursor = rows + [[m["id"], word(m), m["waiting_for"], m["age_s"], carriage(m)] for m in answer["messages"]], answer["cursor"]
 
     def poller(self, r: random.Random) -> None:
@@ -190,7 +198,7 @@ class Client:
                 cursor, new = answer["cursor"], [x for x in answer["outcomes"] if not warned or (x["id"], word(x)) not in had]
                 had |= {(x["id"], word(x)) for x in new}
                 if new or not answer["outcomes"]:
-                    self.record("outcomes", n=self.n, s=s, e=e, rows=[[x["id"], word(x), x["to"]] for x in new], for_nobody=for_nobody(new))
+                    self.record("outcomes", n=self.n, s=s, e=e, rows=[[x["id"], word(x), x["to"]] for x in new], for_nobody=for_nobody(new), partial=answer.get("partial"))
             elif answer.get("code") == "lost_place":  # as the manual says: go on from that cursor, and skip what has been had
                 cursor, warned = answer["cursor"], True
                 continue
@@ -218,7 +226,7 @@ class Client:
             if role == "main":
                 had.update(row[0] for row in rows)
                 self.saw(rows, name)
-            self.record("page", n=self.n, reader=name, number=number, after=after[0] if after else 0, role=role, limit=limit, rows=rows, s=s, e=e, cursor=answer["cursor"])
+            self.record("page", n=self.n, reader=name, number=number, after=after[0] if after else 0, role=role, limit=limit, rows=rows, s=s, e=e, cursor=answer["cursor"], partial=answer.get("partial"))
             return (number, answer["cursor"]), len(rows)
 
         def ack(place: tuple[int, str]) -> None:
@@ -256,7 +264,7 @@ def row_of(m: dict) -> list:
     body, kind = base64.b64decode(m.get("body") or ""), m.get("type", "")
     tag = kind[len(TAGGED):] if kind.startswith(TAGGED) else body[:80].split(b"|")[0].decode(errors="replace")
     return [m["id"], m.get("from"), tag, digest(body), m.get("hops"), m.get("urgent", False), m.get("age_s"),
-            {k: m[k] for k in ("type", "reply_to", "ask", "person", "from_person", "recovered") if m.get(k)}]
+            {k: m[k] for k in ("type", "reply_to", "ask", "person", "from_person", "recovered", "role", "muted") if m.get(k)}]
 
 
 class Pass:
@@ -279,25 +287,27 @@ class Desk(Client):
         self.api = Api(Pass(node, storm.tmp / f"token-{self.n}-{who}") if who else node, self.record)
         self.rng = lambda what: random.Random(f"{self.o.seed} {self.n} {who} {what}")
         self.prefix, self.questions = self.n + "-" * bool(who) + who, queue.Queue()
+        self.dead_tokens = []
         self.share = 1 / len(self.plan[self.n]["desks"])
 
     def workers(self) -> list:
         jobs = [(self.reader, name) for name in self.mine["readers"]] + [(w,) for w in (self.outcomes, self.poller, self.waiter, self.timer)]
-        jobs += [(self.talk,)] * self.mine["talks"]
+        jobs += [(self.talk,)] * self.mine["talks"] + [(self.export,), (self.muter,)]
         if not self.who:
             own = self.plan[self.n]
             jobs += [(self.answer,), (self.board,), (self.watch,)] + [(self.crier,)] * own["crier"] + [(self.guests,)] * own["guests"] + [(self.visitor,)] * own["visitors"]
+            jobs += [(self.sweeper,), (self.revoker,), (self.thief,)]
         return [spawn(job[0], self.rng(f"{job[0].__name__} {i}"), *job[1:]) for i, job in enumerate(jobs)]
 
     def letter(self, r: random.Random, to: str | None = None) -> dict:
-        m = super().letter(r, to or (r.choice(self.plan[self.n]["pals"]) if r.random() < 0.25 else None))
+        m = super().letter(r, to or r.choices([r.choice(self.plan[self.n]["pals"]), ROLE, None], [25, 15 * bool(self.storm.members), 60])[0])
         there = self.plan.get(m["to"], {"desks": [""], "guests": False})
         m["person"] = r.choices([r.choice(list(there["desks"])), "ghost", "guest"], [90, 2, 25 * there["guests"]])[0]
         m["type"] = r.choice(TYPES) if r.random() < 0.3 else ""
         m["reply_to"] = r.choice([r.choice(self.ids or ["x"]), "z" * 127]) if r.random() < 0.15 else ""
         m["say"] = self.mine["talks"] and len(m["body"]) < 3000 and m["to"] != "nobody" and r.random() < 0.3
         m["couriers"] = None if m["say"] or self.plan[self.n]["couriers"] else r.choices([None, True, False], [50, 45, 5])[0]
-        return m
+        return m | {"person": "", "couriers": None} if m["to"] == ROLE else m
 
     def alert(self, r: random.Random, deadline: int, urgent: bool) -> None:
         if not self.who and not self.plan[self.n]["couriers"]:  # an alert asks for no couriers, and would keep all later mail from them
@@ -318,7 +328,7 @@ class Desk(Client):
                 question = r.choice(had[-6:] + [None])
             if question and not self.phase[1] and r.random() < 0.85:
                 tag, choice = f"{self.prefix}.{next(self.count)}", r.choice(CHOICES + ["perhaps"])
-                self.insist(r, {"tag": tag, "to": question[1], "body": r.choice([str, str.upper, str.lower])(choice).encode(), "key": tag, "type": TAGGED + tag,
+                self.insist(r, {"tag": tag, "to": question[1], "body": r.choice([str, str.upper, str.lower])(choice).encode(), "key": tag, "stamp": self.stamp(), "type": TAGGED + tag,
                                 "reply_to": question[0], "choice": choice, "question": question[2]}, r.choice([2, 3600, 3600]), False)
 
     def watch(self, r: random.Random) -> None:
@@ -328,7 +338,76 @@ class Desk(Client):
             if status == 200:
                 people = self.api("/v1/people")[1].get("people", [])
                 self.record("look", n=self.n, s=s, e=e, open=a["mail"]["caught_up"], used=max([a["mail"]["inbox_used"]] + [p["inbox_used"] for p in people]), covered=a["mail"]["covered"],
-                            warnings=[w["code"] for w in a["warnings"]], readers={x["name"]: x["unread"] for x in a["readers"]})
+                            warnings=[w["code"] for w in a["warnings"]], readers={x["name"]: x["unread"] for x in a["readers"]},
+                            half_open=a["mail"].get("closed", {}).get("half_open"), held_up=[x["from"] for x in a["mail"].get("held_up", [])])
+
+    def export(self, r: random.Random) -> None:
+        while True:
+            last = self.phase[0] == 2
+            status, a, s, e = self.api("/v1/export")
+            if status == 200:
+                self.record("export", n=self.n, s=s, e=e, final=last, rows=[[*row[:-1], row[-1][:40]] for row in csv.reader(io.StringIO(a["csv"]))][1:])
+            if last:
+                return
+            self.storm.until(r.uniform(5, 40), lambda: time.sleep(0.5) or self.phase[0] == 2)
+
+    def muter(self, r: random.Random) -> None:
+        names = [*self.plan[self.n]["pals"], *self.busy]
+        while self.phase[0] < 2:
+            time.sleep(r.uniform(0.5, 3))
+            if not self.phase[0] and r.random() < 0.3:
+                name, on = r.choice(names), r.random() < 0.5
+                status, a, s, e = self.api("/v1/muted/" + name, b"", method="PUT" if on else "DELETE")
+                self.record("mute", n=self.n, name=name, on=on, status=status, copies=a.get("copies"), partial=a.get("partial"), s=s, e=e)
+            status, a, s, e = self.api("/v1/muted")
+            if status == 200:
+                self.record("muted", n=self.n, names=a["muted"], partial=a.get("partial"), s=s, e=e)
+
+    def sweeper(self, r: random.Random) -> None:
+        """Every node tries, though only the office may."""
+        while self.phase[0] < 2:
+            status, a, s, e = self.api("/v1/health?for=10s", "\n".join([*self.names, "nobody"]).encode())
+            got = status
+            while got in (200, 202) and not (a["over"] and "nodes" in a):
+                time.sleep(0.5)
+                got, a, _, e = self.api(f"/v1/health/{a['id']}?nodes=true")
+            self.record("sweep", n=self.n, status=status, nodes=a.get("nodes", []), s=s, e=e)
+            self.storm.until(r.uniform(0, 3) if self.plan[self.n]["office"] else 30, lambda: time.sleep(0.5) or self.phase[0] == 2)
+
+    def command(self, *args: str) -> subprocess.CompletedProcess:
+        return subprocess.run([self.storm.program, *args, "--dir", self.storm.tmp / f"dir-{self.n}"], capture_output=True, text=True)
+
+    def with_token(self, token: str) -> Api:
+        return Api(SimpleNamespace(name=self.n, api=self.node.api, token=token), lambda *a, **k: None)
+
+    def watch_token(self, token: str, label: str, since: float) -> None:
+        """The thief gets a token that was ended after `since`, if the same run of the node refuses it and then has all its copies made."""
+        def is_safe() -> bool:
+            time.sleep(0.2)
+            a = self.api("/v1/status")[1]
+            return a.get("uptime_s", 0) > now() - since and a["mail"]["covered"] and a["mail"]["caught_up"]
+        api = self.with_token(token)
+        if api("/v1/muted")[0] == 401 and self.storm.until(5, is_safe):
+            self.dead_tokens.append((label, api, now()))
+
+    def revoker(self, r: random.Random) -> None:
+        """Adds tokens and revokes them a while later, so that an old copy of the folder has some."""
+        for k in itertools.count():
+            if self.phase[0]:
+                return
+            made = self.command("token", "add", label := f"phone-{k}", "--can", "read")
+            self.storm.rest(r.uniform(2, 10))
+            s = now()
+            if not made.returncode and not self.command("token", "revoke", label).returncode:
+                self.watch_token(made.stdout.split()[0], label, s)
+
+    def thief(self, r: random.Random) -> None:
+        while self.phase[0] < 2:
+            time.sleep(r.uniform(0.1, 0.6))
+            for label, api, since in self.dead_tokens[-3:] + r.sample(self.dead_tokens, min(1, len(self.dead_tokens))):
+                status, _, s, e = api("/v1/muted")
+                if status > 0:
+                    self.record("theft", n=self.n, label=label, since=since, status=status, s=s, e=e)
 
     def poll_more(self, r: random.Random) -> None:
         other = r.choice(self.neighbours)
@@ -360,7 +439,7 @@ class Desk(Client):
     def visit(self, api: Api, query: str, cursor: str, r: random.Random, **more: object) -> str:
         status, a, s, e = api(f"/v1/inbox?wait=500ms&{query}" + f"&after={quote(cursor)}" * bool(cursor))
         if status == 200:
-            self.record("visit", n=self.n, s=s, e=e, rows=[row_of(m) for m in a["messages"]], **more)
+            self.record("visit", n=self.n, s=s, e=e, rows=[row_of(m) for m in a["messages"]], partial=a.get("partial"), **more)
             if r.random() < 0.5:
                 api(f"/v1/inbox/ack?{query}", json.dumps({"cursor": a["cursor"]}).encode())
         time.sleep(r.uniform(0.05, 0.5))
@@ -369,7 +448,7 @@ class Desk(Client):
     def guests(self, r: random.Random) -> None:
         """Gives the name `guest` to one person after another. Each reads, writes a little, and is removed."""
         def person(verb: str) -> str | None:
-            s, done = now(), subprocess.run([self.storm.program, "person", verb, "guest", "--dir", self.storm.tmp / f"dir-{self.n}"], capture_output=True, text=True)
+            s, done = now(), self.command("person", verb, "guest")
             self.record("tenancy", n=self.n, guest=who, did=verb, ok=not done.returncode, text=done.stderr[:160] * bool(done.returncode), s=s, e=now())
             return done.stdout.strip() if not done.returncode else "" if verb == "remove" and "no such person" in done.stderr else time.sleep(1)
         for k in itertools.count():
@@ -385,11 +464,13 @@ class Desk(Client):
                     if r.random() < 0.3 and not self.phase[1]:
                         guest.send(r, guest.letter(r, r.choice(self.names)), 3600, False)
                 guest.outbox()
+            since = now()
             while (gone := person("remove")) is None and self.phase[0] < 2:
                 pass
             if guest and gone is not None:
                 status, answer, s, e = guest.api("/v1/inbox")
                 self.record("pry", n=self.n, status=status, answer="a removed person's token", s=s, e=e)
+                self.watch_token(token.split()[0], who, since)
 
     def talk(self, r: random.Random) -> None:
         """Follows the conversations as the page does, and marks what it has shown."""
@@ -399,7 +480,7 @@ class Desk(Client):
             status, a, s, e = self.api("/v1/conversations?wait=1s" + f"&after={quote(cursor)}" * bool(cursor))
             if status == 200:
                 cursor, unread = a["cursor"], defaultdict(list)
-                self.record("talk", n=self.n, s=s, e=e, kept=a["kept"], afresh=a["afresh"], full=a["full"], trouble=a["trouble"], for_nobody=for_nobody(a["entries"]),
+                self.record("talk", n=self.n, s=s, e=e, kept=a["kept"], afresh=a["afresh"], full=a["full"], trouble=a["trouble"], partial=a.get("partial"), for_nobody=for_nobody(a["entries"]),
                             rows=[[x["kind"], x.get("id"), x.get("with"), word(x), row_of(x)[2:4] if "body" in x else None] for x in a["entries"] if x["kind"] != "read"])
                 for x in a["entries"]:
                     if x.get("unread"):

@@ -111,7 +111,8 @@ def feature_changes(events: list[dict]) -> dict:
 
 def doctor(events: list[dict]) -> bool:
     """Each change to a record must add a breach of the promise that it names."""
-    base = {p: len(rows) for p, rows in check(events)[0].items()}
+    breaches = lambda: {p: sum(not limit for *_, limit in rows) for p, rows in check(events)[0].items()}
+    base = breaches()
     offers = Counter(x["tag"] for x in events if x["k"] == "offer")
     once = {x["id"]: x for x in events if x["k"] == "offer" and x["status"] == 202 and offers[x["tag"]] == 1 and "batch" not in x}
     cancelled = {x["id"] for x in events if x["k"] == "state" and x["cancel"]}
@@ -166,7 +167,7 @@ def doctor(events: list[dict]) -> bool:
             change(events)
         except (StopIteration, IndexError):
             os._exit(4)
-        os._exit(3 * any(p.startswith(promise) and len(rows) > base.get(p, 0) for p, rows in check(events)[0].items()))
+        os._exit(3 * any(p.startswith(promise) and count > base.get(p, 0) for p, count in breaches().items()))
     todo = list(changes.items())
     for some in (todo[i:i + 3] for i in range(0, len(todo), 3)):
         for promise, pid in [(promise, fork(trial, promise, change)) for promise, change in some]:

@@ -12,7 +12,9 @@ if TYPE_CHECKING:
 
 now, INF = time.monotonic, float("inf")
 TAGGED, CHOICES = "text/x-tag.", ["Safe", "Need help", "Hurt"]
-LOSSES = ("wipe", "copyback", "damage", "image", "fork", "giveup", "pair", "ends", "restore")
+LOSSES = ("wipe", "copyback", "damage", "image", "fork", "giveup", "pair", "ends", "restore", "unpack", "flood", "drown")
+ROLE, STRAY, PASSPHRASE = "duty", "cape-stray", "five random words for tests"
+FOREVER = 1e12  # JSON has no infinity
 FINAL = ("delivered", "expired", "unknown")
 CODES = {400: "bad_request bad_cursor key_reused no_such_person", 401: "unauthorized", 403: "forbidden", 404: "no_such_id may_be_lost no_such_reader",
          409: "not_awaited not_added not_removed not_kept lost_place", 413: "too_large", 429: "busy",
@@ -47,11 +49,15 @@ def digest(body: bytes) -> str:
 
 
 def carriage(answer: dict) -> dict:
-    return {k: answer[k] for k in ("never_left", "couriers", "no_courier") if answer.get(k)}
+    return {k: answer[k] for k in ("never_left", "couriers", "no_courier", "served_by", "barred") if answer.get(k)}
 
 
 def address(m: dict) -> str:
     return (m["person"] + "@" if m.get("person") else "") + m["to"]
+
+
+def key_of(m: dict) -> str:
+    return m["key"] and m["key"] + m.get("stamp", "")
 
 
 def for_nobody(outcomes: list[dict]) -> list[str]:
@@ -104,7 +110,7 @@ class Api:
             self.local.c = None
             return 0, {}, s, now()
         try:
-            answer = json.loads(text)
+            answer = {"csv": text.decode()} if reply.getheader("Content-Type", "").startswith("text/csv") else json.loads(text)
         except ValueError:
             answer = {"code": "NOT JSON", "error": text[:200].decode(errors="replace")}
         if reply.status >= 300:

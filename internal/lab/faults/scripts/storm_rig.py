@@ -11,9 +11,12 @@ fork is an image that meets only friends that were away; one lost disk at a time
 --features puts these in the same town: couriers, people with their tokens (and a name that passes from guest to guest), named readers (and ones that
 come and go), forwards to a webhook, conversations, bulletins, roll calls, type and reply_to, ask_first = false, WebSocket links and GOMEMLIMIT.
 --without leaves some out. It adds the faults restore (from a backup), shifts (two correspondents are never on together), noudp, and clock
-(one process's time of day is set, and set back). --check and --doctor see by themselves that a record has features.
+(one process's time of day is set, and set back). A role, a volunteer's homes, revoked tokens, muting, the export and health sweeps are on too.
+In a flood a clinic loses its disk while half its friends are off, and unpack puts an old copy of a whole folder back. Two faults come exactly once:
+drown (a clinic is restored from the page's backup, and half its friends never return) and withdraw (the volunteer, and a stray home with her).
+--check and --doctor see by themselves that a record has features.
 A record for --doctor: --features --seed 551019 --seconds 45 --rate 50 --alerts 0.02 --gap 2 --at-once 1 --faults shifts
-The checker excuses nothing. It tags each breach with the lost disks and the like at its two ends, for a person to sort.
+The checker tags each breach with the lost disks and the like at its two ends. Those that meet a stated limit or a known issue are counted under its name.
 Exits 0 if the record is clean, 1 if not, and 2 if the set-up failed. It prints its figure last.
 """
 from __future__ import annotations
@@ -40,7 +43,7 @@ def main() -> None:
         p.add_argument("--" + option, type=type(default), default=default, help=meaning)
     p.add_argument("--faults", type=lambda text: [k for k in text.split(",") if k], default="kill,term,pause,cut,oneway,lossy,isolate,split,power,blackout")
     p.add_argument("--ignore", type=lambda text: text.split(","), default=[], help="beginnings of breaches that are only counted, such as 'T7,A2 too'")
-    p.add_argument("--without", type=lambda text: text.split(","), default=[], help="of couriers,unasked,memory,bulletins,guests,visitors,people,forwards,conversations,readers")
+    p.add_argument("--without", type=lambda text: text.split(","), default=[], help="of couriers,unasked,memory,bulletins,guests,visitors,people,forwards,conversations,readers,roles,volunteers,health")
     p.add_argument("--delays", type=numbers, default="1,2,10,40", help="ms, drawn for each link")
     p.add_argument("--kbits", type=numbers, default="100000", help="drawn for each link")
     for option, meaning in [("features", "use the newer features too"), ("hoard", "one busy name acknowledges only in a calm"), ("overlap", "lost disks need not wait for each other"), ("ram", "images on a tmpfs"), ("keep", "copy the nodes' folders to --out")]:

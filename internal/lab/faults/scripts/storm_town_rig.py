@@ -1,13 +1,13 @@
 """The nodes, wires and faults of storm_rig.py."""
 from __future__ import annotations
 
-import argparse, asyncio, concurrent.futures, contextlib, fcntl, functools, heapq, itertools, json, mmap, os, random, select, shutil, signal, socket, struct, subprocess, tempfile, threading, time, traceback
+import argparse, asyncio, concurrent.futures, contextlib, fcntl, functools, heapq, itertools, json, mmap, os, random, select, shutil, signal, socket, ssl, struct, subprocess, tempfile, threading, time, traceback, urllib.request
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from urllib.parse import quote
 
-from storm_record_rig import Api, LOSSES, Record, fork, now, sh, spawn
+from storm_record_rig import Api, FOREVER, LOSSES, PASSPHRASE, ROLE, Record, STRAY, fork, now, sh, spawn
 from storm_clients_rig import Client, house, webhook
 
 
@@ -79,8 +79,8 @@ def shape(kind: str, n: int, r: random.Random) -> list[tuple[int, int]]:
 
 
 class Node:
-    def __init__(self, i: int, storm: Storm) -> None:
-        self.name, self.port, self.api, self.storm = f"n{i}", 12000 + i, 12100 + i, storm
+    def __init__(self, i: int, name: str, storm: Storm) -> None:
+        self.name, self.port, self.api, self.page, self.storm = name, 12000 + i, 12100 + i, 11000 + i, storm
         self.image, self.disk = storm.tmp / f"{self.name}.img", storm.tmp / self.name
         self.dir, self.process, self.friends, self.held = self.disk / "node", None, [], threading.Lock()
         self.disk.mkdir()
@@ -95,7 +95,7 @@ class Node:
         self.mount()
         sh("fstrim", self.disk)
         request = self.cli("init", self.name, "--listen", f"127.0.0.1:{self.port}", "--api", f"127.0.0.1:{self.api}")
-        self.cli("join", sh(storm.program, "network", "enroll", request, "--dir", storm.tmp / "authority"))
+        self.cli("join", sh(storm.program, "network", "enroll", request, "--dir", storm.tmp / ("cape" if name.startswith("cape-") else "authority")))
         self.token = (self.dir / "api.token").read_text().strip()
         self.call = Api(self, lambda *a, **k: None)
 
@@ -116,6 +116,7 @@ class Node:
         with open(self.storm.o.out / f"{self.name}.log", "a") as log:
             log.write(f"--- start at {now():.2f}\n")
             log.flush()
+            self.storm.record("start", n=self.name, s=now())
             self.process = subprocess.Popen([self.storm.program, "run", "--dir", self.dir], stdout=log, stderr=log, env=os.environ | self.env)
 
     def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
@@ -129,6 +130,7 @@ class Node:
             except subprocess.TimeoutExpired:
                 process.kill()
                 process.wait()
+            self.storm.record("stopped", n=self.name, s=now())
             if how == signal.SIGTERM:
                 self.storm.record("exit", n=self.name, s=s, e=now(), code=process.returncode)
 
@@ -159,10 +161,26 @@ class Storm:
         self.tmp, self.record, self.nodes, self.children = Path(tempfile.mkdtemp(prefix="storm-")), Record(o.out / "faults.jsonl"), [], []
         # phase[0]: 0 load, 1 the last calm, 2 last questions. phase[1]: senders rest. phase[2]: faults end.
         self.phase, self.flags, self.losing, self.cuts, self.lock = mmap.mmap(-1, 3), mmap.mmap(-1, 4096), threading.Lock(), defaultdict(list), threading.Lock()
-        self.later = []
+        self.later, self.gone, self.homes = [], set(), {}
 
-    def links(self, pairs: list[tuple[int, int]]) -> None:
-        pass
+    def authority(self, *args: object) -> str:
+        return sh(self.program, "network", *args, "--dir", self.tmp / "authority")
+
+    def named(self, name: str) -> Node:
+        return next(n for n in self.nodes if n.name == name)
+
+    def living(self) -> list[Node]:
+        return [n for n in self.nodes if n.name not in self.gone]
+
+    def enrol(self) -> None:
+        self.nodes += [Node(i, f"n{i}", self) for i in range(self.o.nodes)]
+
+    def links(self, pairs: list[tuple[int, int]]) -> list[tuple[int, int]]:
+        return pairs
+
+    def planned(self) -> list[str]:
+        """The faults that begin with the first round, and so surely come."""
+        return []
 
     def addresses(self, a: Node, b: Node, port: int, delay: float, kbit: float) -> list[str]:
         return [f"127.0.0.1:{port}"]
@@ -183,12 +201,10 @@ class Storm:
         o, r = self.o, self.r
         if o.ram:
             sh("mount", "-t", "tmpfs", "none", self.tmp)
-        sh(self.program, "network", "create", "storm", "--dir", self.tmp / "authority")
-        for i in range(o.nodes):
-            self.nodes.append(Node(i, self))
+        self.authority("create", "storm")
+        self.enrol()
         self.way, self.card, ways, ports = {}, {}, [], itertools.count(12200)
-        self.links(pairs := shape(o.shape, o.nodes, r))
-        for i, j in pairs:
+        for i, j in self.links(shape(o.shape, o.nodes, r)):
             ends, socks = (self.nodes[i], self.nodes[j]), [socket.socket(type=socket.SOCK_DGRAM) for _ in "ab"]
             delay, kbit = r.choice(o.delays) / 1000, r.choice(o.kbits)
             for side, (a, b) in enumerate((ends, ends[::-1])):
@@ -205,9 +221,9 @@ class Storm:
         for n in small:
             settings = n.dir / "voltmesh.toml"
             settings.write_text(settings.read_text().replace("version = 1\n", f"version = 1\ncopies_mib = {o.small_copies}\n", 1))
-        self.busy = [n.name for n in r.sample(self.nodes, 2)]
+        self.busy = [n.name for n in r.sample(self.nodes[:o.nodes], 2)]
         self.record("setup", options={k: str(v) for k, v in vars(o).items()}, friends={n.name: [f.name for f in n.friends] for n in self.nodes},
-                    busy=self.busy, small=[n.name for n in small], **self.configure(), s=now())
+                    busy=self.busy, small=[n.name for n in small], **self.configure(), s=now(), date=time.time(), version=sh(self.program, "--version"))
         for n in self.nodes:
             subprocess.run(["sync", "-f", n.dir], capture_output=True)
             n.start()
@@ -238,7 +254,7 @@ class Storm:
         ways and self.record("fault", kind=kind, ways=[[a.name, b.name] for a, b in ways if kind != "noudp"], s=s, e=now())
 
     def fault(self, kind: str, r: random.Random) -> None:
-        n = self.nodes[int(r.choice(self.busy)[1:])] if r.random() < 0.4 else r.choice(self.nodes)
+        n = self.named(r.choice(self.busy)) if r.random() < 0.4 else r.choice(self.nodes)
         n = r.choice(n.friends) if r.random() < 0.25 else n
         f, s, more = r.choice(n.friends), now(), {}
         side = set(r.sample(self.nodes, len(self.nodes) // 2))
@@ -338,11 +354,15 @@ class Storm:
             for x in group:
                 x.held.release()
             if kind in LOSSES and not self.o.overlap:
-                if group:  # the next loss waits until this one is made good
-                    self.until(600, lambda: self.phase[2] or all(
-                        g.mail().get("caught_up") and all(self.until(3, lambda: x.mail().get("covered") or self.o.small_copies) for x in g.friends) for g in group))
-                    self.rest(1)
+                self.make_good(group)
                 self.losing.release()
+
+    def make_good(self, group: list[Node]) -> None:
+        """The next loss waits until this one is made good."""
+        covered = lambda x: x.name in self.gone or self.until(3, lambda: x.mail().get("covered") or self.o.small_copies)
+        if group:
+            self.until(600, lambda: self.phase[2] or all(g.mail().get("caught_up") and all(map(covered, g.friends)) for g in group))
+            self.rest(1)
 
     def fill(self, n: Node, r: random.Random, more: dict) -> None:
         filler, leave, end = n.disk / "filler", r.choice([0, 0, 200_000, 2_000_000]), now() + r.choice([3, 10, 20]) * self.o.stretch
@@ -395,8 +415,8 @@ class Storm:
         n.process.send_signal(signal.SIGCONT)
 
     def lose_disk(self, kind: str, n: Node, f: Node, r: random.Random, more: dict, away: Callable[[], None]) -> float:
-        data, old = n.dir / "data", self.tmp / f"{n.name}.old"
-        if kind in ("copyback", "image"):
+        data, old = n.dir if kind == "unpack" else n.dir / "data", self.tmp / f"{n.name}.old"
+        if kind in ("copyback", "unpack", "image"):
             more["taken"] = now()
             if kind == "image":
                 self.take_image(n, old)
@@ -430,8 +450,8 @@ class Storm:
                         file.write(b"\x5a\xa5") if how == "flip" else file.truncate()
         else:
             shutil.rmtree(data)
-            if kind == "copyback":
-                sh("cp", "-a", old, data)
+            if kind in ("copyback", "unpack"):
+                sh("cp", "-aT", old, data)
                 shutil.rmtree(old)
         subprocess.run(["sync", "-f", n.dir], capture_output=True)
         if kind == "giveup":
@@ -451,11 +471,12 @@ class Storm:
         except Exception:
             self.record("harness", s=now(), text=traceback.format_exc()[-500:])
 
-    def round(self, last: bool) -> None:
+    def round(self, first: bool, last: bool) -> None:
         """Load and faults, and then a calm with neither. With several rounds the load may end first, so that no new mail hides what is stuck."""
         o, r, threads = self.o, self.r, []
         self.phase[1] = self.phase[2] = 0
         end = now() + o.seconds
+        planned = [spawn(self.guarded, kind, random.Random(r.random())) for kind in self.planned() if first]
         hush = end - (r.choice([0, 0.3, 0.6]) * o.seconds if o.rounds > 1 else 0)
         while now() < end:
             time.sleep(min(r.expovariate(1 / o.gap), 5))
@@ -463,9 +484,9 @@ class Storm:
             if o.faults and sum(t.is_alive() for t in threads) < o.at_once:
                 threads.append(spawn(self.guarded, r.choice(o.faults), random.Random(r.random())))
         self.phase[:] = bytes([last, 1, 1])
-        for thread in threads:
+        for thread in threads + planned:
             thread.join()
-        for n in self.nodes:
+        for n in self.living():
             if not n.process or n.process.poll() is not None:
                 n.stop()
                 n.start()
@@ -473,35 +494,34 @@ class Storm:
 
         def quiet() -> bool:
             time.sleep(0.5)
-            for n, outbox in ((n, outbox) for n in self.nodes for outbox in self.outboxes(n)):
+            for n, outbox in ((n, outbox) for n in self.living() for outbox in self.outboxes(n)):
                 status, answer, *_ = n.call(outbox)
-                while status == 200 and answer["messages"] and all(x["to"] == "nobody" for x in answer["messages"]):
+                while status == 200 and answer["messages"] and all({x["to"], x.get("served_by")} & {"nobody", *self.gone} for x in answer["messages"]):
                     status, answer, *_ = n.call(outbox + "after=" + quote(answer["cursor"]))
-                if status != 200 or answer["messages"] or any(a["unsent"] + a["pending"] for a in n.call("/v1/alerts")[1].get("alerts", [])):
+                if status != 200 or answer["messages"] or any(a["unsent"] + a["pending"] > len(self.gone) for a in n.call("/v1/alerts")[1].get("alerts", [])):
                     return False
-            return now() > calm + 5 * last and not any(t.is_alive() for t in self.later) and all(map(self.forwarded, self.nodes))
+            return now() > calm + 5 * last and not any(t.is_alive() for t in self.later) and all(map(self.forwarded, self.living()))
         self.record("calm", ok=self.until(o.settle, quiet), s=calm, e=now())
 
     def run(self) -> None:
         o = self.o
         self.set_up()
-        clients = self.clients()
-        self.children += clients
+        self.homes = dict(zip(self.nodes, self.clients()))
         for left in reversed(range(o.rounds)):
-            self.round(last=not left)
+            self.round(first=left == o.rounds - 1, last=not left)
         time.sleep(2.5)
         self.phase[0] = 2
-        for n in self.nodes:
+        for n in self.living():
             self.record("status", n=n.name, s=now(), status=n.status())
-        for pid in clients:
-            os.waitpid(pid, 0)
-            self.children.remove(pid)
-        for n in self.nodes if o.features else ():
+        for n in list(self.homes):
+            os.waitpid(self.homes[n], 0)
+            del self.homes[n]
+        for n in self.living() if o.features else ():
             peak = next(int(line.split()[1]) for line in open(f"/proc/{n.process.pid}/status") if line.startswith("VmHWM")) if n.process.poll() is None else 0
             self.record("end", n=n.name, s=now(), unread=n.mail().get("unread"), readers=n.status().get("readers"), people=n.call("/v1/people")[1].get("people", []), peak_kib=peak)
 
     def close(self) -> None:
-        for pid in self.children:
+        for pid in [*self.children, *self.homes.values()]:
             os.kill(pid, signal.SIGKILL)
         for n in self.nodes:
             n.stop()
@@ -516,9 +536,27 @@ class Storm:
 class Town(Storm):
     """A storm in which nodes differ in their settings, and have people, readers, forwards and bulletins."""
 
-    def links(self, pairs: list[tuple[int, int]]) -> None:
+    def enrol(self) -> None:
+        """A volunteer enrols a third of the homes, and a stray one after the office has imported her list."""
+        if "volunteers" in self.o.without:
+            self.notices = []
+            return super().enrol()
+        self.notices = [self.authority("delegate", "cape", "--names", "cape-*", "--out", self.tmp / "cape")]
+        self.nodes += [Node(i, f"cape-{i}" if i % 3 == 2 else f"n{i}", self) for i in range(self.o.nodes)]
+        (self.tmp / "cape.list").write_text(sh(self.program, "network", "list", "--dir", self.tmp / "cape"))
+        self.authority("list", "--import", self.tmp / "cape.list")
+        if "withdraw" in self.o.faults:
+            self.nodes.append(Node(self.o.nodes, STRAY, self))
+            self.nodes[-1].held.acquire()
+
+    def planned(self) -> list[str]:
+        return [kind for kind in ("withdraw", "drown") if kind in self.o.faults]
+
+    def links(self, pairs: list[tuple[int, int]]) -> list[tuple[int, int]]:
+        pairs += [(i, self.o.nodes) for i in self.r.sample(range(self.o.nodes), 2) if self.nodes[-1].name == STRAY]
         self.kinds = {p: self.r.choices(["udp", "ws", "both"], [1 - self.o.ws, self.o.ws * 0.6, self.o.ws * 0.4])[0] for p in pairs}
-        self.streams, self.both = [], []
+        self.streams, self.both, self.done = [], [], set()
+        return pairs
 
     def addresses(self, a: Node, b: Node, port: int, delay: float, kbit: float) -> list[str]:
         kind = self.kinds[tuple(sorted((self.nodes.index(a), self.nodes.index(b))))]
@@ -529,7 +567,8 @@ class Town(Storm):
     def configure(self) -> dict:
         o, r, names, self.plan = self.o, self.r, [n.name for n in self.nodes], {}
         on = lambda feature, share: feature not in o.without and r.random() < share
-        criers, depots = r.sample(names, 3), r.sample(names, 2)
+        criers, depots, others = r.sample(names[:o.nodes], 3), r.sample(names[:o.nodes], 2), [n for n in names[:o.nodes] if n != self.busy[0]]
+        self.members = [self.busy[0], *r.sample(others, r.randint(1, 2))] * on("roles", 1)
         for link in self.streams:
             link |= {"there": self.way[link["ends"]], "back": self.way[link["ends"][::-1]]}
         self.children += [fork(carry_streams, self.streams, self.flags, o.seed), fork(webhook, self)]
@@ -539,7 +578,8 @@ class Town(Storm):
                 "couriers": on("couriers", 0.4), "named_couriers": [d for d in depots if d != n.name and on("couriers", 0.3)], "ask_first": not on("unasked", 0.35),
                 "carry_for": "nobody" if "couriers" in o.without else "everyone" if n.name in depots else r.choices(["friends", "nobody"], [9, 1])[0],
                 "memory": r.choice(["16MiB", "26MiB", "64MiB"]) if on("memory", 0.5) else "", "crier": n.name in criers and on("bulletins", 1),
-                "guests": on("guests", 0.25 * more), "visitors": on("visitors", 0.3 * more), "pals": r.sample(names, 2), "desks": {}}
+                "guests": on("guests", 0.25 * more), "visitors": on("visitors", 0.3 * more), "pals": r.sample(names, 2), "desks": {},
+                "office": n.name == criers[0] and on("health", 1), "retired": on("forwards", 0.5 * more)}
             for who in [""] + ["ana", "bo", "cy"][:r.randint(1, 3) * on("people", 0.4 * more)]:
                 hook = on("forwards", 0.3 * more)
                 own["desks"][who] = {"hook": hook, "talks": on("conversations", 0.3 * more), "readers": [""] + ["archive", "audit"][:r.randint(1, 2 - hook) * on("readers", 0.3 * more)]}
@@ -547,7 +587,7 @@ class Town(Storm):
             settings, n.env = n.dir / "voltmesh.toml", {"GOMEMLIMIT": own["memory"]} if own["memory"] else {}
             settings.write_text(settings.read_text().replace("version = 1\n", "version = 1\n" + top, 1))
             (self.tmp / f"dir-{n.name}").symlink_to(n.dir)
-        return {"plan": self.plan, "links": {f"n{i} n{j}": kind for (i, j), kind in self.kinds.items()}}
+        return {"plan": self.plan, "members": self.members, "links": {f"{names[i]} {names[j]}": kind for (i, j), kind in self.kinds.items()}}
 
     def give_tokens(self, n: Node, verb: str) -> None:
         for who in filter(None, self.plan[n.name]["desks"]):
@@ -573,16 +613,27 @@ class Town(Storm):
             if desk["hook"]:
                 with open(n.dir / "voltmesh.toml", "a") as file:
                     file.write(f'\n[[forward]]\nname = "hook{who}"\nwebhook = "http://127.0.0.1:11999/{n.name}/{who}"\ntoken = "secret"\n' + f'person = "{who}"\n' * bool(who))
+        settings = n.dir / "voltmesh.toml"
+        lasting = settings.read_text()
+        settings.write_text(lasting + f'\n[[forward]]\nname = "retired"\nwebhook = "http://127.0.0.1:11999/{n.name}/retired"\ntoken = "secret"\n' * self.plan[n.name]["retired"])
         must(n.call("/v1/reload", b""))
-        if "restore" in self.o.faults:
-            n.cli("backup", self.tmp / f"{n.name}.backup")
+        if {"restore", "flood", "drown"} & set(self.o.faults):
+            (self.tmp / f"{n.name}.backup").write_text(must(n.call("/v1/backup", json.dumps({"passphrase": PASSPHRASE}).encode()))["text"])
+        if self.plan[n.name]["retired"]:  # this forward is only in the backup
+            settings.write_text(lasting)
+            must(n.call("/v1/reload", b""))
+            n.call("/v1/readers/retired", method="DELETE")
         sh("sync", "-f", n.dir)
 
     def clients(self) -> list[int]:
-        os.environ["VOLTMESH_PASSPHRASE"] = "five random words for tests"
-        for n in self.nodes:
-            if self.plan[n.name]["crier"]:
-                self.r.choice(self.nodes).cli("announce", sh(self.program, "network", "allow", n.name, "--bulletins", "--dir", self.tmp / "authority"))
+        os.environ["VOLTMESH_PASSPHRASE"] = PASSPHRASE
+        for name, own in self.plan.items():
+            if rights := ["--bulletins"] * own["crier"] + ["--health"] * own["office"]:
+                self.notices.append(self.authority("allow", name, *rights))
+        self.notices += [self.authority("role", ROLE, *self.members)] if self.members else []
+        for notice in self.notices:
+            self.r.choice(self.nodes).cli("announce", notice)
+        time.sleep(1)
         with concurrent.futures.ThreadPoolExecutor(4) as pool:
             list(pool.map(self.furnish, self.nodes))
         return [fork(house, n, self) for n in self.nodes]
@@ -597,10 +648,18 @@ class Town(Storm):
         if kind == "noudp":  # only UDP is blocked, on links that also have a WebSocket
             with self.losing_packets(kind, self.both, 99):
                 return self.rest(r.choice([3, 10, 40]) * self.o.stretch)
+        if kind in ("withdraw", "drown"):
+            if kind in self.done:
+                return
+            self.done.add(kind)
+        if kind == "withdraw":
+            return self.withdraw(r)
+        if kind in ("flood", "drown"):
+            return self.flood(kind, r)
         if kind not in ("shifts", "clock"):
             return super().fault(kind, r)
         a = r.choice([n for n in self.nodes if self.plan[n.name]["couriers"] or kind == "clock"] or self.nodes)
-        b = self.nodes[int(r.choice(self.plan[a.name]["pals"])[1:])]
+        b = self.named(r.choice(self.plan[a.name]["pals"]))
         group = [x for x in ([a, b] if kind == "shifts" else [a]) if x.held.acquire(blocking=False)]
         try:
             if kind == "clock" and group:  # the time of day is set while the node runs, and set right again
@@ -635,17 +694,115 @@ class Town(Storm):
         more |= {"covered": status.get("mail", {}).get("covered"), "links": sum(x["up"] for x in status.get("friends", []))}
         s = now()
         n.stop()
-        shutil.rmtree(n.dir)
-        n.cli("restore", self.tmp / f"{n.name}.backup")
         away()
-        n.start()
+        self.restore(n, r, s)
+        return s
+
+    def restore(self, n: Node, r: random.Random, s: float) -> None:
+        """Restores the page's backup, by command or as the setup page does. The owner renews people's links, when half open or only when whole."""
+        backup, eager = self.tmp / f"{n.name}.backup", r.random() < 0.6
+        shutil.rmtree(n.dir)
+        if r.random() < 0.4:
+            n.cli("restore", backup)
+            n.start()
+        else:
+            code = n.cli("setup", "--address", f"127.0.0.1:{n.page}", "--listen", f"127.0.0.1:{n.port}", "--api", f"127.0.0.1:{n.api}").split("=")[1]
+            n.start()
+            self.until(20, lambda: socket.socket().connect_ex(("127.0.0.1", n.page)) == 0)
+            body = json.dumps({"text": backup.read_text(), "passphrase": PASSPHRASE, "token": f"chosen-by-the-browser-{r.random()}"}).encode()
+            request = urllib.request.Request(f"https://127.0.0.1:{n.page}/v1/setup/restore", body, {"Authorization": "Bearer " + code})
+            own = ssl._create_unverified_context()  # the node makes its own certificate
+            urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=own)).open(request).close()
+            self.until(20, n.status)
 
         def renew() -> bool:
             time.sleep(0.5)
+            mail = n.mail()
             with contextlib.suppress(RuntimeError):
-                return n.mail().get("caught_up") and not self.give_tokens(n, "renew")
+                return n.name in self.gone or (mail.get("caught_up") or eager and mail.get("closed", {}).get("half_open")) and not self.give_tokens(n, "renew")
         self.later.append(spawn(lambda: self.record("renewed", n=n.name, ok=self.until(400, renew), s=s, e=now())))
-        return s
+
+    def withdraw(self, r: random.Random) -> None:
+        self.rest(r.uniform(0.1, 0.5) * self.o.seconds)
+        s, notice = now(), self.authority("undelegate", "cape")
+        self.gone.add(STRAY)
+        self.record("fault", kind="withdraw", n=STRAY, s=s, e=FOREVER)
+        self.announce(notice, r)
+
+    def announce(self, notice: str, r: random.Random) -> None:
+        """Carries a notice to three nodes, so that one lost disk does not take it."""
+        def tell(n: Node) -> bool:
+            with contextlib.suppress(RuntimeError):
+                n.cli("announce", notice)
+                return True
+            return time.sleep(0.5)
+        for n in r.sample(self.living(), 3):
+            self.until(60, lambda: n.name in self.gone or tell(n))
+
+    def lowland(self, clinic: Node, r: random.Random) -> list[Node]:
+        """Half of its friends, or fewer if the town would fall apart without them."""
+        town, friends = {n for n in self.living() if n.name != STRAY}, [f for f in clinic.friends if f.name not in (STRAY, *self.gone)]
+        for size in range(len(friends) // 2, 0, -1):
+            for _ in range(30):
+                low, reached = r.sample(friends, size), {clinic}
+                for _ in town:
+                    reached |= {f for n in reached for f in n.friends if f in town and f not in low}
+                if len(reached) + size == len(town):
+                    return low
+        return []
+
+    def flood(self, kind: str, r: random.Random) -> None:
+        """A clinic loses its disk, and half its friends go off with it. After a flood they return, and after a drowning never."""
+        if not self.losing.acquire(blocking=kind == "drown"):
+            return
+        self.rest(r.uniform(0.1, 0.25) * self.o.seconds * (kind == "drown"))
+        clinic = self.named(self.busy[0] if kind == "drown" else r.choice(self.busy))
+        low, restored = self.lowland(clinic, r), kind == "drown" or r.random() < 0.3
+        if clinic.name in self.gone or self.phase[2]:
+            return self.losing.release()
+        for n in [clinic, *low]:
+            n.held.acquire()
+        self.until(20, lambda: clinic.mail().get("covered"))
+        status, s = clinic.status(), now()
+        for n in [clinic, *low]:
+            n.stop()
+        time.sleep(r.choice([1, 4]))
+        if kind == "drown":
+            for n in low:
+                self.gone.add(n.name)
+                os.kill(pid := self.homes.pop(n), signal.SIGKILL)
+                os.waitpid(pid, 0)
+                self.record("fault", kind="gone", n=n.name, s=s, e=FOREVER)
+        if restored:
+            self.restore(clinic, r, s)
+        else:
+            shutil.rmtree(clinic.dir / "data")
+            sh("sync", "-f", clinic.dir)
+            clinic.start()
+        self.record("fault", kind=kind, n=clinic.name, s=s, e=now(), restored=restored, low=[n.name for n in low], covered=status.get("mail", {}).get("covered"),
+                    links=sum(x["up"] for x in status.get("friends", [])))
+        clinic.held.release()
+        self.rest(r.choice([20, 50, 70]) if kind == "flood" else 50)
+        if kind == "drown":
+            spawn(self.bury, low)
+            for name in {n.name for n in low} & set(self.members):
+                self.announce(self.authority("revoke", name), r)
+        for n in low if kind == "flood" else ():
+            n.start()
+            self.record("fault", kind="kill", n=n.name, s=s, e=now())
+            n.held.release()
+        spawn(lambda: self.make_good([clinic]) or self.losing.release())
+
+    def bury(self, dead: list[Node]) -> None:
+        """Owners give up and remove the friends that are gone for good, also when a backup or an old folder brings one back."""
+        while self.phase[0] < 2:
+            for n in self.living():
+                status = n.status()
+                for name in {f["name"] for f in status.get("friends", [])} & {d.name for d in dead}:
+                    s, behind = now(), status["mail"].get("closed", {}).get("behind")
+                    behind and n.call(f"/v1/friends/{name}/give-up", b"")
+                    self.record("buried", n=n.name, friend=name, behind=behind, status=n.call(f"/v1/friends/{name}", method="DELETE")[0], s=s, e=now())
+            time.sleep(1)
 
 
 def set_time_of_day(pid: int, offset_s: int) -> None:

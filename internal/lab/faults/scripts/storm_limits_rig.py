@@ -1,0 +1,106 @@
+"""Says which breaches in a record of storm_rig.py meet a limit of docs/promises.md or an entry of docs/known-issues.md.
+
+Each rule names the breaches that it can explain, and needs the faults that the manual names. It reads no disk, so it goes by what may have happened.
+"""
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from storm_record_rig import FOREVER, LOSSES, STRAY
+
+if TYPE_CHECKING:
+    from storm_check_rig import Letter
+
+UNKNOWN, EARLY, STUCK = "D5/D6", "B2 failed before", ("B6/T4/T2", "T2/T3/T4", "HO4")
+FORGOTTEN = ("D7 a state went back", "D12", "PE7 the last word", "EX4 the export has a wrong delay")  # the sender has lost an outcome
+UNREAD = ("B2/D2", "RD1 a reader missed", "RD1/RD2", "FW3/FW9")  # the destination has lost an entry
+REPEATED = ("C2 a reader with a cursor", "C4", "EX4 the export has a wrong date")
+
+
+class Limits:
+    def __init__(self, by: dict) -> None:
+        self.by, self.faults, self.friends = by, by["fault"], by["setup"][0]["friends"]
+        self.losses = [f for f in self.faults if f["kind"] in LOSSES]
+
+    def losses_at(self, n: str, s: float, e: float) -> list[dict]:
+        return [f for f in self.losses if f["n"] == n and f["s"] < e and f["whole"] > s]
+
+    def lost_friends(self, loss: dict) -> set[str]:
+        """Those whose copies did not come back to that node."""
+        near = [f for f in self.faults if f.get("n") in self.friends[loss["n"]] and f["s"] < loss["whole"]]
+        return {f["n"] for f in near if f["kind"] in ("gone", "withdraw") or f["kind"] in LOSSES and f["whole"] > loss["s"] - 30} | {loss.get("friend")} - {None}
+
+    def loses_history(self, loss: dict) -> bool:
+        return bool(loss["kind"] == "restore" or loss.get("restored") or self.lost_friends(loss) or not loss.get("links", 1))
+
+    def cut_off(self, n: str, s: float, e: float) -> set[str]:
+        """The friends that may have been out of its reach at some time from `s` to `e`."""
+        on = [f for f in self.faults if f["s"] < e and f["e"] + 5 > s]
+        return {x for f in on for x in [f.get("n"), *(x for way in f.get("ways", []) if n in way for x in way)] if x in self.friends[n]}
+
+    def may_be_lost(self, offer: dict) -> bool:
+        return any(offer["s"] < f["e"] and offer["copies"] <= 1 + len(self.lost_friends(f)) and (offer["copies"] > 1 or not self.covered(f["n"], offer["e"], f["s"]))
+                   for f in self.losses if f["n"] == offer["n"])
+
+    def covered(self, n: str, s: float, e: float) -> bool:
+        return any(x["n"] == n and x["covered"] and s < x["s"] < e for x in self.by["look"])
+
+    def may_lack_copies(self, n: str, s: float, e: float, until: float) -> bool:
+        """Whether what a node wrote between `s` and `e` may have been only on disks that were lost by `until`."""
+        for f in self.losses_at(n, s, until):
+            lost, out = self.lost_friends(f), self.cut_off(n, s, e)
+            few = len(set(self.friends[n]) - lost - out) == 0
+            if s < f["e"] and (len(lost) > 1 or few or lost and e > f["s"] - 3):
+                return True
+        return False
+
+    def explain(self, promise: str, m: Letter | str, t: float, letters: dict) -> str | None:
+        if isinstance(m, str):
+            return "A bulletin that has just been replaced can come out of order" if promise.startswith("BU7 an ended") else None
+        is_ = lambda *kinds: promise.startswith(kinds)
+        start = min(x["s"] for x in m.tries)
+        at_src, at_dst = self.losses_at(m.src, start, t), self.losses_at(m.to, start, t)
+        words = {o[2] for o in m.seen}
+        alone = any(x["status"] == 202 and self.may_be_lost(x) for x in m.tries) or m.alert and self.may_lack_copies(m.src, start, start + 1, t)
+        if alone and (is_(UNKNOWN, "I6 after a lost disk") or is_("D7 a final state changed", "P1") and "unknown" in words):
+            return "The last copy"
+        if is_(*FORGOTTEN) and self.may_lack_copies(m.src, start, min(m.settled, t), t):
+            return "The last copy"
+        if is_(*UNREAD) and self.may_lack_copies(m.to, start, min([m.delivered, t, *m.reads]), t):
+            return "The last copy"
+        if alone and is_(*REPEATED) and m.src == m.to and len(m.tries) > 1:
+            return "Done alone"
+        if is_("I3") and (first := next((x for x in letters.values() if x.tag == m.tries[0]["key"]), None)) and any(x["status"] == 202 and self.may_be_lost(x) for x in first.tries):
+            return "Done alone"
+        if is_("CO3 a courier in reach did not bring it (after") and self.is_gone(m.src) and any(map(self.loses_history, self.losses_at(m.to, 0, t))):
+            return "Lost history"  # its second trip needs the sender
+        if is_(UNKNOWN):
+            may_have_left = lambda f: start < f["e"] or m.couriers or m.unasked
+            if any(self.loses_history(f) and may_have_left(f) for f in at_dst) or any(self.loses_history(f) and start < f["e"] for f in at_src):
+                return "Lost history"
+            if any(start < f["e"] and self.was_half_open(f) for f in at_dst) and min(m.cancel, m.soonest) < t:
+                return "Passed while half open"
+            if STRAY in (m.src, m.to):
+                return "New keys"
+        if is_(*STUCK) and any(start < f["e"] and self.was_passed(m, f, letters) for f in at_src):
+            return "Passed while half open"
+        if is_(EARLY) and m.role and any(start < f["e"] for f in at_src):
+            return "A waiting letter to a role fails early if its sender loses its disk"
+        if is_(EARLY) and m.person and any(self.was_half_open(f) and self.one_had_left(m, f, letters) for f in at_dst):
+            return "Mail for a dormant person can fail early"
+        if is_("PE1/PE8") and any(self.was_half_open(f) and f["whole"] > t - 2 for f in at_dst) and "delivered" in words:
+            return "A person who is added while her node is half open may see no mail"
+        return None
+
+    def was_half_open(self, loss: dict) -> bool:
+        return any(x.get("partial") and x["n"] == loss["n"] and loss["s"] < x["e"] < loss["whole"] + 6 for x in self.by["page"] + self.by["offer"])
+
+    def is_gone(self, n: str) -> bool:
+        return any(f.get("n") == n and f["e"] == FOREVER for f in self.faults)
+
+    def one_had_left(self, m: Letter, loss: dict, letters: dict) -> bool:
+        """Whether a letter for that person may have left before its sender knew that she was dormant. The later ones fail with it."""
+        return any((x.src, x.to, x.person) == (m.src, m.to, m.person) and x.start <= m.start and x.settled > m.start and (x.couriers or x.start < loss["e"]) for x in letters.values())
+
+    def was_passed(self, m: Letter, loss: dict, letters: dict) -> bool:
+        return any((x.src, x.to) == (m.src, m.to) and x.ok and x.ok.get("partial") and loss["s"] < x.end < loss["whole"] for x in letters.values())
