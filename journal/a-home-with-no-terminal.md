@@ -11,6 +11,9 @@ A restored node fetched its mail from friends that its backup lacked, and then d
 | Keep the callers that the catch-up has linked | It costs nothing, but the sealed list of holders does not tell a friend from a former one, and has no addresses. Not built. |
 | **A row for each friend, written when the settings change** | About 400 bytes for each friend, once. It waits for a link, and on a node with a slow one for 10 minutes after a start. Rows then go 30 s apart. |
 
+Links with no stated rate seem quick at a start, though they may share a channel. Thirteen homes on one of 64 kbit/s each wrote twelve rows at once, which put about 300 kB more on it, as keepers changed in the jam. `street_on_one_channel_never_links` then failed 4 runs of 4, with a median of 7 to 28 s for a letter, where 0c78beb7 has 0.5. The simulator has no daemon, and showed no difference.
+So a list of over four rows waits those 10 minutes on any link, and then goes a quarter at a time. The script holds 4 of 4, at 0.4 to 0.5 s. Going by the links' round trips was not built, since a busy processor looks the same.
+
 A friend that the log has and the settings lack was either made after the backup, or deleted by hand before a lost disk. The log cannot tell which.
 Its own sign of a restore ends with the catch-up, so a kill just then would lose the friends. So a restore leaves `restored.friends` in the folder until they are back. That is a marker file, but of a fact about the folder.
 

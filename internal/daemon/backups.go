@@ -23,6 +23,9 @@ const (
 	slowFriendsPause = 30 * time.Second
 	slowStart        = 10 * time.Minute
 	slowKbitPerS     = 256
+	// A longer list, as at a first start or an upgrade, also waits and then goes in parts. Links that seem quick may share
+	// a channel, which the starts of a whole street have just filled.
+	shortList = 4
 )
 
 // sealing allows one backup at a time, since each takes 32 MiB.
@@ -137,14 +140,22 @@ func (d *daemon) friendsPace(now time.Duration, entries int) (pause time.Duratio
 	const bytesEach = 512
 	tables, _ := d.node.State(now)
 	isSlow := func(kbitPerS int) bool { return 0 < kbitPerS && kbitPerS < slowKbitPerS }
-	switch {
-	case !slices.ContainsFunc(d.friends.list, func(f *friend) bool { return f.up }): // an entry would only be a write that lacks its copy
+	if !slices.ContainsFunc(d.friends.list, func(f *friend) bool { return f.up }) { // an entry would only be a write that lacks its copy
 		return friendsPause, 0
-	case d.friends.radios() == nil && tables.CopiesQuickly(now, entries*bytesEach) &&
-		!slices.ContainsFunc(d.friends.list, func(f *friend) bool { return isSlow(f.KbitPerS) || isSlow(f.CapKbitPerS) }):
+	}
+	return entriesPace(now, entries, d.friends.radios() == nil && tables.CopiesQuickly(now, entries*bytesEach) &&
+		!slices.ContainsFunc(d.friends.list, func(f *friend) bool { return isSlow(f.KbitPerS) || isSlow(f.CapKbitPerS) }))
+}
+
+// entriesPace is friendsPace for a node that has a link.
+func entriesPace(now time.Duration, entries int, quickLinks bool) (pause time.Duration, most int) {
+	switch {
+	case quickLinks && entries <= shortList:
 		return friendsPause, entries
 	case now < slowStart:
 		return slowFriendsPause, 0
+	case quickLinks:
+		return slowFriendsPause, entries / shortList
 	}
 	return slowFriendsPause, 1
 }
