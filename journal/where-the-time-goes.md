@@ -78,6 +78,29 @@ The slowest machine's commits took 0.5 s and not 6, so **part of the gain is the
 | Power returns at 100 s, by machine | About 2.5 s | 11 s | 30 s | 44 s | Nodes 28%, links 12%, stolen 17%, disk 3%, idle 40% | Waiting for others: the last machine was 43% busy. Its 4,086 pairs took 4.2 s at the median, and 26 s at p99. |
 | The split heals at 140 s, by machine | About 0.6 s | 12 s | 16 s | 32 s | Nodes 33%, links 14%, stolen 16%, disk 3%, idle 34% | A slower machine, with 490 ms a commit and 46% stolen. Its 22,726 pairs took 5.3 s at the median, and 15 s at p99. |
 
+## What filled the radios
+
+The same scenario at 6,000 simulated nodes, with 39 hamlets, has the same faults: control took 8.4% of the radios, and p99 across them was 111 s. Every packet on a radio was logged with its cause. Each row adds one change, on one seed.
+
+| | Late letters | p99.9 of all mail, s | Control on the radios later, % | On every link, bytes a second |
+|---|---|---|---|---|
+| Before | 37 | 23.2 | 8.4 | 176 |
+| No beacons for a half-open node | 25 | 18.1 | 5.4 | 157 |
+| A stub polls all groups in one packet | 26 | 16.9 | 5.3 | |
+| A gate takes the news of a name for a repeat of the answer about it | 19 | 17.1 | 5.4 | |
+
+- **Beacons were the largest part,** 6% of the way in. A half-open clinic that holds a sender's mail back acknowledges nothing, so the sender took it for a poser and flooded the coast, again and again. [A closed node](half-open.md#a-dead-friend) had been cured of that. Three senders made 17 floods, and their number grows with the coast.
+- **A stub heard of a heal up to 20 s late.** It polled each group in a packet of its own, within 4% of a radio of 3 kbit/s. In a hamlet of 16 homes on 5 kbit/s, twelve names that return one by one now wait 4.9 s on average, and waited 6.3.
+- **A fifth of the records' bytes were repeats.** The last two rows are within one seed's noise.
+- **The two minutes are outages.** Of the 17 letters that took over a minute, nine were offered in the 4 s before the blackout, and seven in the 9 s before the split. A first letter needs about that long to cross a full radio, so they waited for the way to return.
+- **What is left of the control** is marks for friends on the other side, about 1.6% each way, polls, and the links' own acknowledgements.
+
+**Wrong guesses.** That answers waited too long behind bodies at a gate: with four times the weight for signals, 32 letters were late, and 28 with twice the weight for look-ups too. The way in is simply full after a heal: 26% records, 20% signals and 33% bodies in one hamlet.
+That a gate chose its friend across the radio for copies by mistake: it did so only where all but one of its other friends had drowned.
+
+**What the adverts are.** In 4,000 nodes whose 26 hamlets lose their fibres, a far node passed on a hamlet's new landmark once in haste. A landmark that the hamlet already had took it 3 to 10 such floods, about 6 on average.
+Its field is withdrawn, comes back by the radio, and is then mixed with stale levels of the lost way, which each new epoch lets in again. Telling those apart needs an epoch for each friend's offer. It was not built: 200 new landmarks in 30 s would still keep every link at its pace.
+
 ## What stands in the way
 
 - **Before any fault, sound machines are within twice the limit:** 1.6 times at both p50 and p99. In the weather they are at four times, and recoveries at more than ten.

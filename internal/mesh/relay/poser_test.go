@@ -196,6 +196,24 @@ func TestNobodyCallsForANameThatWaitsForADeadFriend(t *testing.T) {
 	}
 }
 
+func TestNobodyCallsForAHalfOpenNodeThatHoldsTheirMailBack(t *testing.T) {
+	for seed := range uint64(3) {
+		net := town(t, seed, "clinic shore")
+		net.IgnoreInbox("clinic", true)
+		net.Send("home", mail.Offer{To: "clinic", Body: []byte("never read")})
+		net.Run(10 * time.Second)
+		net.Kill("shore")
+		net.Kill("clinic")
+		net.Wipe("clinic")
+		net.Start("clinic")
+		net.Send("home", mail.Offer{To: "clinic", Body: []byte("are you there?")})
+		net.Run(5 * time.Minute)
+		if held := net.Node("clinic").Status().Mail.HeldUp; len(held) != 1 || beacons(net) != 0 {
+			t.Fatalf("seed %d: %d beacons, while the clinic holds back %+v", seed, beacons(net), held)
+		}
+	}
+}
+
 // It passes the beacons on, so the trail leads through it. The way round it begins at no friend of its own.
 func TestMailGetsPastAPoserOnTheQuickestWay(t *testing.T) {
 	net := town(t, 1, "b p q r s x f")

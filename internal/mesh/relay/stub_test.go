@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mesh/directory"
 	"harborline.example/voltmesh/internal/mesh/link"
 	"harborline.example/voltmesh/internal/mesh/relay"
 	"harborline.example/voltmesh/internal/wire"
@@ -215,6 +216,36 @@ func TestMailFromAHamletResumesWhenANameOnTheMainlandReturns(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAHamletPollsForNamesOfAllGroupsInOnePacket(t *testing.T) {
+	const off, leastEach = 12, 3 // bytes
+	s := newShore(t, sim.Options{Seed: 1, Groups: 4, Workers: 1}, nil)
+	s.loseFibre()
+	for i := range off {
+		s.Kill(nameOf("m", 100+3*i))
+	}
+	s.Run(time.Minute)
+	for i := range off {
+		s.Send("h5", mail.Offer{To: nameOf("m", 100+3*i), Body: []byte("are you there?"), Deadline: time.Hour})
+	}
+	longest := 0
+	tamper(s.Network, "h0", func(r *relay.Relay, _ time.Duration) {
+		r.Watch = func(step relay.Step, l *link.Link, p *relay.Packet) {
+			if step == relay.Left && l.Friend.Name == "m20" && p.Kind == relay.Directory && directory.Cause(p.Payload) == "directory: poll" {
+				longest = max(longest, len(p.Payload))
+			}
+		}
+	})
+	if s.Run(2 * time.Minute); longest < off*leastEach {
+		t.Errorf("the longest poll has %d bytes", longest)
+	}
+	for i := range off {
+		name := nameOf("m", 100+3*i)
+		if s.Start(name); !s.RunUntil(promised, func() bool { return len(s.Inbox(name)) > 0 }) {
+			t.Errorf("%s has not had its letter", name)
+		}
+	}
 }
 
 // The mainland's books lack the page of a landmark that the hamlet has just elected, so any name might be on it.
