@@ -9,6 +9,7 @@ const (
 	deliveredGone   = "a delivered message is neither listed nor acknowledged, though a disk should have it"
 	cancelUndone    = "a letter that was cancelled before it left is taken"
 	needlessUnknown = "a letter is unknown that would not be if the node had waited for its friends"
+	notedIsPassed   = "a letter is never sent, though every friend of its sender knew that it waits"
 	skipped         = "a reader never gets a letter that it should"
 	stuckHalfOpen   = "a letter waits, though all that its sender had delivered is provably read"
 	stuckWhole      = "a letter waits for a destination that is whole"
@@ -76,7 +77,7 @@ func (m *model) judgeProgress(s *state) {
 	for l := range s.offered {
 		x, p := &s.letters[l], &s.senders[s.letters[l].from]
 		m.breaks(skipped, m.misses(s, l))
-		if x.where == atHand && x.status.pending() && (!x.outrun || x.cancelled) && p.imaged != onImage {
+		if x.where == atHand && x.status.pending() && (!x.outrun || x.cancelled) && p.imaged != onImage && s.heldUpBy(x.from) == 0 {
 			m.breaks(stuckWhole, s.phase == whole)
 			m.breaks(stuckHalfOpen, s.phase != whole && !x.cancelled && m.shouldFlow(s, l))
 		}

@@ -52,6 +52,7 @@ const (
 	holdOldest
 	keyIsNew
 	raiseNumbers
+	waitsForNoted
 	outrunByLater
 	outrunByUnordered
 
@@ -111,6 +112,7 @@ const (
 	image                 // and so may the destination
 	earlierSender         // the first sender runs v0.6, and may be upgraded
 	earlierFriend         // the first friend runs it
+	waitingNotes          // a sender may tell all its friends of a letter that waits
 	restores              // the destination comes back from a backup, so it is in doubt, and the last friend is made only then
 )
 

@@ -75,6 +75,7 @@ var runs = []run{
 	holds("earlier-release", 2, 2, oneFickle, faults{losses: 1, cancels: 1, giveUps: 1}, earlierSender|earlierFriend|marks|resumes),
 	holds("image", 2, 2, oneSteady, faults{}, image|twoSenders|marks|resumes),
 	holds("sender", 3, 1, oneSteady, faults{senderLosses: 2, cancels: 1}, keys|senderGaps),
+	holds("waiting-letters", 3, 1, oneSteady, faults{senderLosses: 1, restarts: 1, cancels: 1}, waitingNotes),
 	holds("both-ends", 3, 2, oneSteady, bothEnds, keys),
 	holds("both-ends-cancels", 2, 2, oneSteady, faults{losses: 1, senderLosses: 1, giveUps: 1, cancels: 2}, keys|senderGaps),
 
@@ -132,6 +133,7 @@ var runs = []run{
 	needs("hold-oldest", holdOldest, needlessUnknown, 2, oneSteady, faults{senderLosses: 1}, 0),
 	needs("key-is-new", keyIsNew, cancelUndone, 2, oneSteady, faults{senderLosses: 1, cancels: 1}, keys),
 	needs("raise-numbers", raiseNumbers, stuckWhole, 3, oneSteady, faults{senderLosses: 2}, 0),
+	needs("waits-for-noted", waitsForNoted, notedIsPassed, 2, oneSteady, faults{senderLosses: 1}, waitingNotes),
 	needs("outrun-by-later", outrunByLater, outOfOrder, 2, oneSteady, faults{losses: 1, senderLosses: 1, giveUps: 1}, 0),
 	needs("outrun-by-unordered", outrunByUnordered, outOfOrder, 3, oneSteady, faults{senderLosses: 2}, 0),
 

@@ -43,6 +43,14 @@ func (s *state) before(l uint8) set {
 	return s.inLine(s.letters[l].from).where(func(o uint8) bool { return s.number(o) < s.number(l) })
 }
 
+// heldUpBy returns the noted letters that a half-open sender lacks, unless the destination's last shows that they have arrived.
+func (s *state) heldUpBy(sender uint8) set {
+	return s.of(sender).where(func(l uint8) bool {
+		x, last := &s.letters[l], s.last(sender)
+		return x.where == hidden && x.noted && !x.cancelled && x.status.pending() && (last == none || s.number(last.value()) < s.number(l))
+	})
+}
+
 // request sends a letter's question, its body again, or its cancel.
 func (m *model) request(s *state, l uint8) {
 	x := &s.letters[l]
@@ -53,6 +61,7 @@ func (m *model) request(s *state, l uint8) {
 		x.answered |= only(era)
 	}
 	switch {
+	case s.heldUpBy(x.from) != 0 && m.has(waitsForNoted): // a refusal of a later letter would pass the old one too
 	case x.cancelled && x.status == left:
 		x.cancels |= only(x.era)
 	case x.cancelled:
@@ -113,7 +122,13 @@ func (m *model) leaveSteps(l uint8) {
 	if !s.inLine(x.from).has(l) {
 		return
 	}
+	if m.with(waitingNotes) && !x.noted {
+		m.step(who, "tells every friend of letter", l, perhaps, func(s *state) { s.letters[l].noted = true })
+	}
 	m.hearLast(l)
+	if s.heldUpBy(x.from) != 0 && m.has(waitsForNoted) {
+		return
+	}
 	if x.status != waiting || s.before(l).where(func(o uint8) bool { return s.letters[o].status == waiting }) != 0 {
 		return
 	}

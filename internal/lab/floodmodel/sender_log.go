@@ -81,6 +81,7 @@ func (m *model) senderMerges(s *state, sender uint8) {
 			passed := y.status != waiting && p.terms[y.term].follows.has(x.term) && m.has(outrunByLater)
 			x.outrun = x.outrun || x.status.pending() && (passed || p.unordered(x.term, y.term) && m.has(outrunByUnordered))
 		}
+		m.breaks(notedIsPassed, x.outrun && x.noted && !x.cancelled && !s.takenIn(anyTerm).has(l))
 	}
 	for t := range p.now {
 		p.gap = p.gap || p.unordered(t, p.now) && m.has(unorderedIsGap) // it cannot tell which receipt is its latest

@@ -62,6 +62,7 @@ type note struct {
 	cancelled   bool  // by its client or its deadline
 	outrun      bool
 	earlierBoot bool
+	noted       bool // every friend of its sender knows that it waits
 	inherited   bool // it was accepted before its sender's last loss
 	answered    set  // the eras in which a question has been answered since it was accepted
 }
