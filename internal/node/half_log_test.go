@@ -250,6 +250,41 @@ func TestADateThatIsSetJustBeforeANodeOpensHalfAgesNoOldLetter(t *testing.T) {
 	}
 }
 
+// Home's second replacement meets only h2, which knows nothing of the first. Its date puts it before that one.
+func TestALetterOfAHalfOpenEraWhoseDateWasSetBackHasItsTrueAge(t *testing.T) {
+	for name, restarts := range map[string][2]bool{"in one boot": {}, "a restart while half open": {true, false}, "a restart once whole": {false, true}} {
+		t.Run(name, func(t *testing.T) {
+			w := twoTowns(t, 1, 2, 10_000)
+			w.IgnoreOutcomes("home") // a cursor would show the first
+			w.each(w.Kill, "h2", "clinic")
+			w.restart("home", w.Wipe)
+			if err := w.GiveUp("home", "h2"); err != nil {
+				t.Fatal(err)
+			}
+			w.opens("home")
+			w.accept(labelled("c1", "first", 0))
+			w.Run(5 * time.Second)
+			w.Kill("h1")
+			w.restart("home", w.Wipe, func(identity.Name) { w.StepClock("home", -12*time.Hour) })
+			w.Start("h2")
+			w.opensHalf("home")
+			accepted := w.Now()
+			w.accept(dueIn(labelled("clinic", "m1", 0), time.Hour))
+			if w.Run(resumption); restarts[0] {
+				w.restart("home")
+				w.opensHalf("home")
+			}
+			w.Start("h1")
+			w.opens("home")
+			if w.Run(resumption); restarts[1] {
+				w.restart("home")
+			}
+			w.Start("clinic")
+			w.wantAge(1, accepted)
+		})
+	}
+}
+
 // The second replacement meets only c2, which has nothing of the first term or of the first replacement.
 func TestMailFromBeforeTwoHalfOpenErasWithNoOrderHasItsTrueAge(t *testing.T) {
 	w := twoTowns(t, 1, 2, 10_000)

@@ -58,7 +58,7 @@ type Guard struct {
 	roster  *roster // theirs
 	copier  *Copier
 
-	adopt   func(*past.Findings) // see Owner
+	adopt   func(time.Duration, *past.Findings) // see Owner
 	dismiss func()
 
 	stance
@@ -91,7 +91,7 @@ type Guard struct {
 
 // Start takes the friends in the settings, and what the disk has. It does not call the office.
 func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.Scan) {
-	g.makeLog(found)
+	g.makeLog(now, found)
 	g.era, g.eraAt, g.closedAt = g.state.Term.Era, now, now-g.disk.Age(now)
 	g.unproven = g.origin.Unproven && len(g.row.Batches) > 0 && !g.state.Importing
 	g.friends.SetFriends(now, friends)
@@ -124,8 +124,8 @@ func (g *Guard) Start(now time.Duration, friends []identity.Name, found *local.S
 	}
 }
 
-func (g *Guard) makeLog(found *local.Scan) {
-	g.adopt(found.Findings)
+func (g *Guard) makeLog(now time.Duration, found *local.Scan) {
+	g.adopt(now, found.Findings)
 	g.copier.restart(g.state.Alone)
 }
 

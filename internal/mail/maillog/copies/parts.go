@@ -43,9 +43,9 @@ type Owner struct {
 	Row     *batch.Row
 	Disk    *local.Disk
 
-	Adopt   func(*past.Findings)              // fills the row with what the disk's term keeps
-	Dismiss func()                            // lets go of the log's users, as it closes
-	NewMark func(now time.Duration) mark.Mark // appends an empty record
+	Adopt   func(time.Duration, *past.Findings) // fills the row with what the disk's term keeps
+	Dismiss func()                              // lets go of the log's users, as it closes
+	NewMark func(now time.Duration) mark.Mark   // appends an empty record
 }
 
 // NewParts returns the parts of one log. They have no friends until [Guard.Start].
