@@ -37,7 +37,7 @@ Accepting and holding failed for alerts: the held letter has a number, and the a
 
 The destination can prove nothing, as the old letter never left. It could still be sent late and marked `recovered`. But then a warning could follow its all-clear with nobody's choice in that, whereas a failure is told to the sender, and a repeat of the key sends it.
 
-Keeping more narrows this, and does not end it. If C was on, a note at every friend before each 202 would tell the histories apart. That is an exchange with each friend for each letter to an idle name, and another to clear it. It would then hold a name's mail for a day, for a letter that in a flood is mostly gone. It was not built, so that case stays a known issue.
+Keeping more narrows this, and does not end it. If C was on, a note at every friend before each 202 would tell the histories apart. That is an exchange with each friend for each letter to an idle name, and another to clear it. It would then hold a name's mail for a day, for a letter that in a flood is mostly gone. It was built later, [for letters that wait](waiting-letters.md).
 
 ## A passed message on the page
 
@@ -92,4 +92,12 @@ The search found three wrong ages in about 6,000 floods, all in how a whole log 
 - One era's terms lay on both sides of another's, and its clock was corrected against itself (9301433).
 - The era had set its clock by a batch from before a step of the date, whose note came later (9301036). I had believed that this clock cannot gain.
 
-A fourth is open (9401453). With the date set back, the era sorts before the last whole term, and is dated like a disk that turns up late. It should go by the first batch of the term that kept it.
+In a fourth (9401453), the era sorted before the last whole term, and was dated like a disk that turns up late. With the date set back, its mail was 12 hours old and failed early.
+Such a term is now also dated by the first batch that follows its return, and the lower age counts. My first try compared dates with their steps taken out, but those add up in the order of terms, which is just what is wrong there.
+
+Seed 31653 of the roles' aim was listed as a fifth. It was the first of these: it fails on the commit that listed it, and passes there with that fix alone.
+
+## Two unknowns that stay
+
+An alert's own name can be `unknown` though it was never taken (9401608). The catch-up that ends a half-open era knows better, but may say `expired` only once every friend has the alert's end. A second catch-up before that forgets it, and the node has lost history.
+A passed letter with 256 others behind it at a crowded destination fails early. It could not have arrived anyway. Both answers are true, and a fix would only make them definite, so they are listed with the unwelcome ones.

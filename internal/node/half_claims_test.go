@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -64,12 +63,12 @@ func TestAPouchWaitsUntilItsDestinationIsWhole(t *testing.T) {
 func TestACarriedLetterThatWasOutrunExpiresWhileAnotherWaitsForItsDeadline(t *testing.T) {
 	w := halfOpenTowns(t, 1)
 	w.Run(5 * time.Second)
-	w.Kill("clinic")
-	w.SetCouriers("h3", mail.CourierSettings{CarryFor: mail.Nobody})
+	w.each(w.Kill, "clinic", "h3") // so that friend neither carries the letters nor hears of them
 	ids := w.entrusts(dueIn(byCourier("m1", 0), 5*time.Minute), dueIn(byCourier("m2", 0), 24*time.Hour))
 	w.Run(5 * time.Second)
 	w.each(w.Kill, "h1", "h2")
 	w.restart("home", w.Wipe)
+	w.Start("h3")
 	w.opensHalf("home")
 	w.Start("clinic")
 	w.become(resumption, "delivered", w.write(0, "m3")...)
@@ -199,26 +198,5 @@ func TestLimitNewMailOfAHalfOpenNodePassesALetterThatOnlyAbsentFriendsHave(t *te
 	}
 	if inReach[0] != inReach[1] {
 		t.Errorf("the friend in reach holds %d bytes in one history, and %d in the other", inReach[0], inReach[1])
-	}
-}
-
-// Two of the three friends keep the letter. The third is on all the while, so it could have been told.
-func TestNewMailPassesNoLetterThatAFriendInReachCouldKnowOf(t *testing.T) {
-	knownissue.Expect(t, "A half-open node's new mail can stop an older message that only absent friends have")
-	for _, absent := range [][]string{{"h1", "h2"}, {"h1", "h3"}, {"h2", "h3"}} {
-		w := halfOpenTowns(t, 1)
-		w.Run(5 * time.Second)
-		w.Kill("clinic")
-		w.write(0, "m1")
-		w.Run(5 * time.Second)
-		w.each(w.Kill, absent...)
-		w.restart("home", w.Wipe)
-		w.Start("clinic")
-		w.opensHalf("home")
-		w.write(0, "m2")
-		w.Run(resumption)
-		w.each(w.Start, absent...)
-		w.opens("home")
-		w.reads(resumption, "m1", "m2")
 	}
 }

@@ -54,6 +54,8 @@ func (t *trimmer) Carry(record maillog.Record) []byte {
 	case kindWithheld:
 		_, number := readNote(r, record.Mark)
 		return o.withholding.carry(number)
+	case kindWaiting:
+		o.herald.trimmed(record)
 	case kindReminder:
 		return t.carryReminder(record, r)
 	case kindLapse, kindUnsentLapse:

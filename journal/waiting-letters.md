@@ -1,0 +1,48 @@
+# Every friend hears of a letter that waits
+
+Figures are from the simulator, unless they name real processes.
+
+## The problem
+
+Two friends keep each letter. If both were dark after a lost disk, the [half-open node](half-open.md) knew nothing of it, and sent new mail to the same name.
+The old letter could then never arrive, though its friends came back with it a day before its deadline. Version 0.6 had waited for them.
+Four other friends had been on all the while, so this was no limit: they could have been told.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait unless a friend in reach has the end of the log | Nothing shows where the log ended, and a clinic that has lost both keepers would send nothing. |
+| Name the waiting letters beside the marks that every friend stores | Each mark would repeat the whole list, and a second loss would have to carry it on. Only reasoned. |
+| A short record for each letter, in a batch that every friend gets at once | It leaves only a link's delay uncovered, but nearly all of those letters arrive anyway. See the table. |
+| **The same, once a letter has waited 1 s, or as soon as mail piles up for a name that has not answered** | Chosen. |
+
+A note is a record like any other. So it needs no new message, friends on version 0.6 keep it, and the half-open outbox treats it as the letter in hand.
+
+| 300 nodes, 120 s | Bytes a message besides mail | Syncs a message | p99 |
+|---|---|---|---|
+| Storm (`gen --seed 7`), no notes | 7,492 | 28.9 | 303 ms |
+| After 1 s | 7,532 | 29.3 | 303 ms |
+| At once | 9,206 | 42.6 | 298 ms |
+| Hurricane (`--seed 8`), no notes | 9,081 | 29.7 | 255 ms |
+| After 1 s | 9,215 | 30.9 | 247 ms |
+| At once | 10,847 | 42.8 | 244 ms |
+
+Those runs give a commit 5 ms, and work no time. On cheap flash or busy processors, half as many syncs again would not be free. `noteAfter` is the one constant that chooses.
+
+## Details that tests demanded
+
+- **A trim would give the note to two friends,** and have the others drop it. So it is written anew.
+- **A cancel may be dark while its note is in hand,** which would hold a name up until the old deadline. So an early failure is noted too. A delivery need not be, as the destination's last shows it.
+- **A friend that was cut off** gets the latest 32 such batches when it is back. My first version wrote a note only if a third friend was up.
+- **A held letter's cancel must wait too.** The model showed its refusal passing the old letter. The code had that rule already.
+
+## What is left
+
+A letter is still passed if it had no note at the friends in reach:
+
+- It was accepted in the last second, and was alone in waiting for its name. On real processes, three letters that are sent in a row just before the kill all arrive. The second one's note does that.
+- Those friends are on thin or shared links, whose airtime the mail needs.
+- It was in a burst. Each second has room for 64 notes, four for each name, and the latest letters get those.
+
+That is a choice of cost and no proof, so it stays a known issue.
