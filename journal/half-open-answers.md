@@ -97,6 +97,10 @@ Such a term is now also dated by the first batch that follows its return, and th
 
 Seed 31653 of the roles' aim was listed as a fifth. It was the first of these: it fails on the commit that listed it, and passes there with that fix alone.
 
+**The two histories of an age that stays too low** (40323 of that aim). A half-open era knew nothing of the last whole term, and a second loss has taken the node's word that it came later. Their dates are some time apart.
+In one history the dates are right, and the term's letter is that much older. In the other the term ran last, with its date set back, and the letter is young. The disks are the same. Counting the time would fail the young letter early, so it is not counted, and the age is `estimated`.
+For the same reason, two pending letters to one name have no order then, and neither is sent (521085). One of them could be. That changes rule 10, and was not tried.
+
 ## Two unknowns that stay
 
 An alert's own name can be `unknown` though it was never taken (9401608). The catch-up that ends a half-open era knows better, but may say `expired` only once every friend has the alert's end. A second catch-up before that forgets it, and the node has lost history.
