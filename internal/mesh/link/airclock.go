@@ -30,6 +30,7 @@ const (
 
 	// patientRounds is about the longest that a frame and its answer wait for a busy channel.
 	patientRounds = 4
+	usualHops     = 3 // on one channel
 )
 
 // air is how long a packet holds the channel. A modem may take far longer to key up than for the bytes, and its owner seldom says so.
@@ -109,8 +110,12 @@ func (m *medium) noteSound(began time.Duration) {
 }
 
 // noteSpell takes the end of another node's. A node's own tries at a dead link make no spell.
+//
+// A packet waits behind the node's other links, or a few hops. It does not go by the census here: a leaf takes all of its
+// mast's sessions for nodes, and its timers would then sleep for ten minutes beside a silent channel.
 func (m *medium) noteSpell(now time.Duration) {
-	m.spell.raise(now, min(now-m.busySince, time.Duration(m.stations()-1)*m.patience()), m.patience())
+	queues := min(m.stations()-1, max(m.links, usualHops))
+	m.spell.raise(now, min(now-m.busySince, time.Duration(queues)*m.patience()), m.patience())
 }
 
 // wait is how long a packet and its reply may lately have waited for the channel. None waits longer than a spell lasts.

@@ -45,3 +45,17 @@ func TestALinkLeavesARadioThatIsNoLongerListed(t *testing.T) {
 		p.run(time.Minute)
 	}
 }
+
+func TestALeafsTimersDoNotSleepForMinutesAfterItsMastWasBusy(t *testing.T) {
+	const sessions, busyFor = 10, 20 * time.Minute
+	e := newPair(1).ends[0]
+	m := e.mediumOf(modem(2400))
+	for now := time.Duration(0); now < busyFor; now += time.Second {
+		frame := make([]byte, 200)
+		frame[0], frame[1] = shortMask, byte(now/time.Second%sessions)
+		e.overhear(now, m, frame)
+	}
+	if wait := m.wait(busyFor); m.stations() <= sessions || wait < time.Minute || wait > 3*time.Minute {
+		t.Errorf("it counts %d stations, and its timers add %s", m.stations(), wait)
+	}
+}
