@@ -20,3 +20,20 @@ So a link doubles only while its round trips show no queue.
 
 **Cost.** Such a link sends up to twice the packets while it is nearly idle. Radios, slow wires and links with a round trip under 200 ms send no more than before.
 At 20 ms and 40%, the meter's rule took the median from 0.62 to 0.35 s and left the slowest at 3.3 s. That was not kept, since it would add packets to every fading radio of the coast.
+
+## A round trip belongs to one way
+
+The script still failed in 2 of 16 runs on busy processors, with texts of 32 and 47 s. The simulation above has one address, and so did not show why.
+
+**Cause.** A trace of each packet showed ends that had been on the satellite for a minute with a base of 20 or 310 ms, where 600 was right. The first is the radio's. The second is that of a packet which went by one way while its answer took the other.
+The missing time passed for a slow wire and a queue, so nothing went twice, and long parcels waited for proof of their loss. A longer base is believed only from packets with none ahead of them, and that link was then never empty.
+
+**Fix.** Once the address has changed, the first round trip that is all on the new way replaces a base that is clearly shorter. And a link that has just moved pings as a new one does. It used to try once in 3 s, as if the old address's silence went on.
+
+| Real processes: the slowest of a pair's 40 texts, in s | Pairs | Median | Worst |
+|---|---|---|---|
+| Before | 64 | 15.7 | 47.0 |
+| With the new base | 48 | 11.4 | 19.6 |
+| **With the pings too** | 96 | 9.3 | 19.4 |
+
+In 3,000 simulated cuts, the pings alone took the time until both ends were up from 3.7 to 2.3 s at the median, and from 12.2 to 7.9 s at p99.

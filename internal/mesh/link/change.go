@@ -36,6 +36,26 @@ func (l *Link) reviewWire(now time.Duration, f *flight, rtt time.Duration) {
 	}
 }
 
+// noteWay takes an address that the friend has been heard from, or that the link is about to use.
+func (l *Link) noteWay(now time.Duration, way Endpoint) {
+	if way != l.address {
+		l.meter.otherWayAt = now
+	}
+}
+
+// reviewWay takes a round trip before the meter does. While the ends move, a packet can go by one way and its answer by the other,
+// and a base that is too short makes the new way seem slow and full. So the first round trip that is all its own counts.
+func (l *Link) reviewWay(now time.Duration, f *flight, rtt time.Duration) {
+	m := &l.meter
+	if m.otherWayAt == 0 || f.givenAt < m.otherWayAt {
+		return
+	}
+	if m.otherWayAt = 0; m.smooth != 0 && rtt > m.base()+m.base()/4+leastChange {
+		m.beginAnew(now, rtt)
+		l.slowness, l.session.pingOwed = slowness{}, true
+	}
+}
+
 func (m *meter) beginAnew(now, rtt time.Duration) {
 	m.begin(now, rtt)
 	m.surprise, m.periodSamples, m.agreeing, m.confirmations, m.fellAt, m.risesAt = surprise{}, 0, 0, 0, now, now+basePeriod

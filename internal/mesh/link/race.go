@@ -143,6 +143,7 @@ func (l *Link) hearEcho(now time.Duration, rival Endpoint) {
 // move gives the friend that long to follow.
 func (l *Link) move(now time.Duration, to Endpoint, patience time.Duration) {
 	l.session.race.left, l.session.race.leftUntil = l.address, now+patience
+	l.noteWay(now, to)
 	l.address, l.slowness, l.narrows, l.session.pingOwed = to, slowness{}, narrows{}, true
 	l.wake()
 }

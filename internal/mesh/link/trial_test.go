@@ -39,6 +39,34 @@ func TestALinkKeepsToTheWayThatWorksInBothDirections(t *testing.T) {
 	}
 }
 
+// While the ends move, a packet can go by one way and its answer by the other.
+func TestALinkThatMovesToALongerWayForgetsTheRoundTripOfTheOld(t *testing.T) {
+	for seed := range uint64(48) {
+		p, delay, loss := newPair(seed), 300*ms, 0.4
+		p.delay = 10 * ms
+		for i, e := range p.ends {
+			e.handler = secondWay{e, &delay, &loss}
+			e.At(0).Configure(0, e.At(0).configured, 0)
+			e.At(0).SetSpares(0, []Endpoint{place{uint16(2 - i), true}})
+		}
+		p.run(time.Minute)
+		p.ahead = func(f inFlight) {
+			if f.from == p.ends[seed%2].address {
+				p.air[0].to = nil
+			}
+		}
+		for range 15 {
+			p.ends[1].send(1)
+			p.trickle(time.Second)
+		}
+		for i, e := range p.ends {
+			if l := e.At(0); l.Delay() < delay {
+				t.Errorf("seed %d: end %d is at %s, with a delay of %s", seed, i, l.address, l.Delay())
+			}
+		}
+	}
+}
+
 func TestALinkHasARadiosRateOnlyWhileItUsesTheRadio(t *testing.T) {
 	p := newPair(1)
 	for _, e := range p.ends {
