@@ -48,10 +48,8 @@ func (l *limits) roomFor(offer *mail.Offer) error { return l.roomPast(offer, nee
 func (l *limits) roomPast(offer *mail.Offer, need maillog.Need, letters int) error {
 	o := l.o
 	switch size := offer.Size(); {
-	case !l.log.Room(need, size) && l.log.MakingRoom():
-		return errMakingRoom
 	case !l.log.Room(need, size):
-		return mail.ErrDiskFull
+		return l.noRoom()
 	case offer.To == o.name && l.log.HalfOpen():
 		return errOwnMailWaits
 	case offer.To == o.name && !o.Inbox.Room():
@@ -60,6 +58,14 @@ func (l *limits) roomPast(offer *mail.Offer, need maillog.Need, letters int) err
 		return errOutboxFull
 	}
 	return nil
+}
+
+// noRoom is the refusal for a disk that has none.
+func (l *limits) noRoom() error {
+	if l.log.MakingRoom() {
+		return errMakingRoom
+	}
+	return mail.ErrDiskFull
 }
 
 // backlogged reports whether the disk and the friends are too far behind for a further letter.

@@ -104,7 +104,7 @@ func (st *staging) write(now time.Duration, such func(*stagedOffer) bool) {
 		st.o.queues.Hasten(q, now)
 		m, err := st.o.intake.repeated(now, s.tag, &s.offer)
 		if m == nil && err == nil && !st.log.Room(needOf(s.offer.Urgent), s.offer.Size()) {
-			err = mail.ErrDiskFull
+			err = st.o.limits.noRoom()
 		}
 		if m == nil && err == nil {
 			m, err = st.o.intake.writeAlong(now, &s.heldOffer, s.tag, s.stage)
