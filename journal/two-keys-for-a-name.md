@@ -23,6 +23,9 @@ Simulated, on a grid of 36 nodes whose halves rejoin, with one and two groups: t
 A longer stamp would have been simpler, but 0c78beb7 computes the same one. Checking every name that is on four pages, unasked, would follow each heal at every landmark, as nodes that have just moved are on that many too.
 So a landmark checks only names that are asked for, one in 10 s at most, and not over a thin or loaded way.
 
+**Still open:** equal stamps in a network with three landmarks or fewer. With such keys, both homes of `two_homes_get_one_name` got a letter and nobody warned, in 8 of 8 runs.
+That script drew its keys by chance, and so failed about once in 63 runs. It now draws until the stamps differ, and has the equal ones as an expected failure. A whole record in the first hello to each anchor should close the gap, at 135 bytes for each.
+
 ## How it spreads
 
 By gossip, to every node. Only warning those who ask would miss a sender that has both the key and the address in its cache, and the conflict would be forgotten when one home goes off.
@@ -33,6 +36,8 @@ Gossip stops at 0c78beb7, but directory messages pass through it. So an answer a
 
 **A wrong guess:** that each anchor could warn its own member. The two homes' fields are one field, so an anchor's word goes to the nearer. With real processes and a friend on 0c78beb7 at each home, one home stayed unwarned in one of two runs.
 Now every node that the field reaches tells it once, and five of five runs held.
+Five were too few: 11 of 88 left a home unwarned. The one upgraded node beside it lay between the homes, and told the other. So a node tells by each link that leads uphill.
+Sent together, the second warning was dropped as a repeat, and 3 of 29 runs still failed. One in each 10 s held in 72 of 72.
 
 Conflicts are saved in the cache, like the keys in use. Every node has them, so friends bring back what one loses.
 

@@ -47,27 +47,56 @@ func (v *view) hearConflict(m message) (_ message, ok bool) {
 
 // A warner tells the homes of their conflicts.
 type warner struct {
-	told   map[wire.ID]bool
+	told   map[warning]bool
 	nextAt time.Duration
 }
 
-// warnHomes tells each name once, when its field reaches here. The fields of the two homes are one, and lead to the nearer, so it
-// takes the nodes around both. Only landmarks do so over a thin or loaded way. It sets no timer.
+// A warning goes to a name by the link in a slot, or by anyWay.
+type warning struct {
+	id   wire.ID
+	slot int
+}
+
+const anyWay = -1
+
+// warnHomes tells each name once its field reaches here. The fields of the two homes are one, and lead to the nearer, so it takes
+// the nodes around both, and each way up from a node between them. Those take turns, since a relay holds only one of equal packets.
+// Only landmarks do so over a thin or loaded way. It sets no timer.
 func (d *Directory) warnHomes(now time.Duration) {
 	w := &d.warner
 	if d.self.Notices.OpenConflicts() == 0 || now < w.nextAt {
 		return
 	}
 	if w.nextAt = now + rollGap; w.told == nil {
-		w.told = map[wire.ID]bool{}
+		w.told = map[warning]bool{}
 	}
 	for _, c := range d.self.Notices.Conflicts(0) {
 		id := c.Name().ID()
-		if !w.told[id] && id != d.id && d.serves(id) && (d.book != nil || d.relay.Fields.Limit(id) == field.Limit{}) {
-			w.told[id] = true
-			d.send(now, relay.Address{ID: id}, message{verb: verbConflict, subject: id, body: c.Append(nil)})
+		if id == d.id || !d.serves(id) || d.book == nil && d.relay.Fields.Limit(id) != (field.Limit{}) {
+			continue
+		}
+		next := d.nextWarning(id)
+		if w.told[next] {
+			continue
+		}
+		w.told[next] = true
+		if p := packetOf(relay.Address{ID: id}, message{verb: verbConflict, subject: id, body: c.Append(nil)}); next.slot == anyWay {
+			d.relay.Send(now, p)
+		} else {
+			d.relay.SendBy(now, next.slot, p)
 		}
 	}
+}
+
+// nextWarning returns one that has not been given, if there is one.
+func (d *Directory) nextWarning(id wire.ID) warning {
+	next := warning{id, anyWay}
+	for _, up := range d.relay.Fields.Currents(id, nil) {
+		if next.slot = up.Slot; !d.warner.told[next] {
+			break
+		}
+	}
+	return next
 }
 
 // listedBy returns the landmarks in reach whose pages list a node.
