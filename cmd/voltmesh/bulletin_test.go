@@ -100,7 +100,13 @@ func TestABulletinThatNoDiskCouldKeepIsRefused(t *testing.T) {
 	office.refuses("no friend is in reach", "bulletin", "lost at a restart")
 	home.start()
 	office.awaitLink(home)
-	office.do("bulletin", "kept by a friend")
+	eventually(t, "the friend's word on earlier bulletins", func() bool {
+		_, stderr, err := office.try("", "bulletin", "kept by a friend")
+		if err != nil && !strings.Contains(stderr, "catching up") {
+			t.Fatal(err, stderr)
+		}
+		return err == nil
+	})
 	home.expectBulletins("kept by a friend")
 }
 
