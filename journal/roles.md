@@ -88,7 +88,13 @@ A third of the seeds now have the members take turns while the sender loses hist
 
 In 4,800 simulated seeds, half from 30,000 and half from 40,000, 281,533 letters were accepted, and 87,752 arrived at a later member than the first. 12,847 failed early after their sender's lost disk.
 That judge found nothing but for the limits, which it met 12 times after an image and 80 times after a loss at each end. It grants those by the faults alone, and does not read the disks.
-Seven seeds broke a promise about other mail. Four gave too low an age, of which three repeat with no mail to the role. Two gave a late outcome (40323 and 41620), and in one an alert's cancelled name stayed unconfirmed (30463, on the code of that hour). Those are not traced.
+Seven seeds broke a promise about other mail. Four gave too low an age, of which three repeat with no mail to the role. In one an alert's cancelled name stayed unconfirmed (30463, on the code of that hour), which is not traced.
+Two gave a late outcome, and neither needs a role. In 41620 the sender crashed just as it wrote the outcome, with its only friend off, which is a known issue. In 40323 it lost its disk again while half open, and 28 s of a letter's age with it.
+
+With the roll call and the narrower judge, 3,000 new seeds from 520,000 and 530,000 accepted 174,911 letters to a role. 2 failed early, and 1,938 were passed. Three seeds broke a promise about other mail, as they did before the change (521085, 530356 and 531164).
+
+Those seeds could not show a missing roll call: a client's cursor or the first member gave the image away. One seed in twelve now hides it from all but a later member, and the judge allows no double if both members were in reach.
+Without the call, 14 of 120 such seeds had a double. They also showed that a letter which was accepted on an image was passed for no good reason, as two branches' numbers have no order. Such a letter fails at once, as before.
 
 ## Dividing the outbox
 

@@ -304,10 +304,11 @@ func TestLettersThatFailAfterALossRepeatNoEarlierFailure(t *testing.T) {
 	for range 2 * feed.MostNames {
 		net.Send("home", mail.Offer{To: nurse, Deadline: 80 * time.Second})
 	}
-	direct := net.Send("home", mail.Offer{To: "first", Deadline: 20 * time.Second})
+	direct := net.Send("home", mail.Offer{To: "first", Deadline: 85 * time.Second})
 	net.Run(10 * time.Second)
 	net.Kill("mast")
 	net.Kill("hub")
+	net.Do("home", func(n *node.Node, now time.Duration) { n.Cancel(now, direct.ID, func(mail.Outcome, error) {}) })
 	net.Run(time.Minute)
 	net.Kill("home")
 	net.Wipe("home")

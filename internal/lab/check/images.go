@@ -82,6 +82,8 @@ func (j *judge) forked(row int, by time.Duration) bool {
 			return slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
 				o := &j.messages[other]
 				return j.s.Traffic[other].To == r.To && (o.answer == history.Accepted || o.unsure) && o.repeated >= first && o.offered <= last
+			}) || slices.ContainsFunc(j.h.Others, func(o history.Other) bool {
+				return o.From == r.From && o.To == r.To && o.Repeated >= first && o.Offered <= last
 			})
 		}
 		return may && own.To <= by && m.repeated >= own.From && m.offered <= until && sentIn(own.From, own.To) && sentIn(own.To, min(until, by))

@@ -56,7 +56,7 @@ func (s *Set) Others() (others []history.Other) {
 		}
 		for _, c := range s.callers {
 			if name := s.name(c.index); slices.Contains(s.everMembers(), name) && (servedBy == "" || servedBy == name) {
-				others = append(others, history.Other{From: l.from, To: c.index, Offered: l.first, Over: over})
+				others = append(others, history.Other{From: l.from, To: c.index, Offered: l.first, Repeated: l.last, Over: over})
 			}
 		}
 	}
@@ -127,6 +127,30 @@ func (j *judge) withinLimits(l *letter, member int, by time.Duration) bool {
 	return true
 }
 
+// couldHaveAsked reports whether a sender's image is the only loss between a letter's arrivals at two members, and both were
+// in reach from 30 s before that restore. Either may have had it first, as one that is off reads late.
+func (j *judge) couldHaveAsked(l *letter, first, second arrival) bool {
+	losses := slices.DeleteFunc(slices.Clone(j.Scenario.Faults), func(f scenario.Fault) bool { return !f.Action.LosesDisk() || f.At > second.at })
+	if len(losses) != 1 || losses[0].Action != scenario.RollbackImage || losses[0].Target != l.from || first.member == second.member {
+		return false
+	}
+	timeline, edges := j.Scenario.Timeline(), j.Scenario.Edges()
+	started := timeline.Nodes[l.from].Next(losses[0].At).To
+	reached := []int{l.from}
+	for i := 0; i < len(reached); i++ {
+		since := started - 30*time.Second
+		if i == 0 {
+			since = started
+		}
+		for _, e := range edges[reached[i]] {
+			if !slices.Contains(reached, e.Friend) && timeline.Links[e.Link].UpThrough(since, second.at) {
+				reached = append(reached, e.Friend)
+			}
+		}
+	}
+	return started <= second.at && slices.Contains(reached, first.member) && slices.Contains(reached, second.member)
+}
+
 func (j *judge) judgeArrivals() {
 	latest := map[[2]int]*letter{} // by sender and member
 	for _, a := range j.arrivals {
@@ -138,7 +162,7 @@ func (j *judge) judgeArrivals() {
 		case l.last == 0 && l.first != 0:
 			j.broken(report.Wrong, "role_status", l, "was refused, but arrived")
 		case len(before) > 0:
-			if !(a.Recovered && a.member == before[0].member) && !j.withinLimits(l, before[0].member, a.at) {
+			if j.couldHaveAsked(l, before[0], a) || !(a.Recovered && a.member == before[0].member) && !j.withinLimits(l, before[0].member, a.at) {
 				j.broken(report.Wrong, "role_duplicated", l, "arrived at %s at %s, and at %s at %s", j.name(before[0].member), before[0].at, j.name(a.member), a.at)
 			}
 		case later == nil || later.index < l.index:

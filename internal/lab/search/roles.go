@@ -39,25 +39,56 @@ func shiftsTrial(seed uint64, d dice) Trial {
 	}
 	quicken(t.Scenario)
 	p, storm := newPlanner(d, t.Scenario), d.Duration(time.Minute, 3*time.Minute)
-	for _, member := range t.Members {
-		for at := d.Within(10 * time.Second); at < storm; at += d.Duration(5*time.Second, 30*time.Second) {
-			back := at + d.Duration(5*time.Second, time.Minute)
-			p.restart(member, at, back)
-			at = back
-		}
-	}
-	for range d.Count(1, 3) {
-		at, loss := d.Within(storm), draw.OneOf(d, scenario.Wipe, scenario.Rollback, scenario.Rollback)
-		before := max(0, at-d.Duration(time.Second, 40*time.Second))
-		for _, e := range append([]scenario.Edge{{Friend: sender}}, p.edges[sender]...) {
-			if e.Friend == sender || d.Chance(0.9) {
-				p.add(before, scenario.Snapshot, e.Friend, plain)
-				p.restart(e.Friend, at, at+d.Duration(ms, 5*time.Second), scenario.Fault{Action: loss})
+	if seed%12 == 6 {
+		t.Clients = scenario.NoCursor // a cursor would show the image
+		p.imageBesideDarkFriends(sender, t.Members, storm)
+	} else {
+		for _, member := range t.Members {
+			for at := d.Within(10 * time.Second); at < storm; at += d.Duration(5*time.Second, 30*time.Second) {
+				back := at + d.Duration(5*time.Second, time.Minute)
+				p.restart(member, at, back)
+				at = back
 			}
 		}
+		p.lossesWithFriends(sender, storm)
 	}
 	d.correspondence(t.Scenario, storm, false)
 	p.finish()
 	d.aftermath(t.Scenario)
 	return t
+}
+
+func (p *planner) lossesWithFriends(sender int, storm time.Duration) {
+	for range p.Count(1, 3) {
+		at, loss := p.Within(storm), draw.OneOf(p.dice, scenario.Wipe, scenario.Rollback, scenario.Rollback)
+		before := max(0, at-p.Duration(time.Second, 40*time.Second))
+		for _, e := range append([]scenario.Edge{{Friend: sender}}, p.edges[sender]...) {
+			if e.Friend == sender || p.Chance(0.9) {
+				p.add(before, scenario.Snapshot, e.Friend, plain)
+				p.restart(e.Friend, at, at+p.Duration(ms, 5*time.Second), scenario.Fault{Action: loss})
+			}
+		}
+	}
+}
+
+// imageBesideDarkFriends puts a sender back to an image that was made while all members were off. The first stays off meanwhile.
+// So does every second friend, and the others are off after the restore. Only a later member can then show the image.
+func (p *planner) imageBesideDarkFriends(sender int, members []int, storm time.Duration) {
+	made := p.Duration(storm/2, storm)
+	stopped := made + p.Duration(30*time.Second, time.Minute)
+	restored := stopped + time.Minute
+	p.add(made, scenario.Snapshot, sender, plain)
+	p.restart(sender, stopped, restored, scenario.Fault{Action: scenario.RollbackImage})
+	p.restart(members[0], 0, stopped)
+	for _, member := range members[1:] {
+		p.restart(member, made-25*time.Second, made+p.Within(20*time.Second))
+	}
+	first := p.IntN(2)
+	for i, e := range p.edges[sender] {
+		if i%2 == first {
+			p.restart(e.Friend, made, stopped)
+		} else {
+			p.restart(e.Friend, stopped, restored+time.Minute)
+		}
+	}
 }

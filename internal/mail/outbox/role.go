@@ -169,7 +169,7 @@ func (s *switchboard) review(all []*message) {
 		h := s.hunt(m.role)
 		switch {
 		case m.posting >= doubted || s.inDoubt(m, terms):
-			m.posting, m.bound, m.bodiless = doubted, true, m.bodiless || m.stopped
+			m.posting, m.bound, m.bodiless = doubted, true, m.bodiless || m.stopped || s.forked(m)
 			m.to, m.standing, m.stopped = s.o.destination(m.role), outrun, false
 			h.revival.letters = append(h.revival.letters, m)
 		case m.posting == astray:
@@ -189,14 +189,19 @@ func (s *switchboard) review(all []*message) {
 	}
 }
 
+// forked reports whether a letter is from before the node found itself on an image. It fails then, as other such mail can: the
+// numbers of two branches show no order, so it would only wait for its deadline.
+func (s *switchboard) forked(m *message) bool {
+	return slices.ContainsFunc(s.o.log.Past.Forks(), func(f past.Fork) bool { return m.number.Term <= f.Start().Term })
+}
+
 // inDoubt reports whether the log may lack a record of where a letter went, or lacked the letter while later ones went.
 func (s *switchboard) inDoubt(m *message, terms []mark.Term) bool {
 	o, term := s.o, m.number.Term
 	if o.history.vouchesFor(term) {
 		return false
 	}
-	forked := func(f past.Fork) bool { return term <= f.Start().Term }
-	if keptIn, _ := o.log.Past.Late(m.number); keptIn != 0 || o.doubts.mayHaveLeft(m) || slices.ContainsFunc(o.log.Past.Forks(), forked) {
+	if keptIn, _ := o.log.Past.Late(m.number); keptIn != 0 || o.doubts.mayHaveLeft(m) || s.forked(m) {
 		return true
 	}
 	hidden := func(in mark.Term) bool { return o.history.hid(term, in) }
