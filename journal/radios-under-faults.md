@@ -52,9 +52,11 @@ All 15 texts came once and in order.
 | 12 bytes in 600 and 6 frames | Real: 856 in 8. Simulated, with no applications: 747. | Four copies and their replies are 531 of the 747, and [two clients wait for those](fewer-frames.md#what-is-left). The dated log adds 85 (771 before bf7abae3), since [a batch with a local row needs a nonce of its own](a-home-with-no-terminal.md). |
 | 350 bytes for a hamlet's text | 539 before short tags, which save 32 | [Three frames, four tags and asking first](trains-and-turns.md#a-hamlet) |
 | A half-duplex hamlet's p99 of 20 s | 14 to 34 | [First letters fill the first minute](a-half-duplex-hamlet.md#what-stands-in-the-way) |
-| No late seed in `--aim links` | 35 of 600 from 601200000, none with a wrong answer | Of 29 that were shrunk, 17 have a wire that falls to a few kbit/s unknown to its ends, 11 a delay that jumps to seconds, and one has both. No letter is over 2 kB, so the bytes do not force them. The code behind them was not traced. |
+| No late seed in `--aim links` | 35 of 600 from 601200000, none with a wrong answer | Of 29 that were shrunk, 12 have a delay that jumps to 3 to 18 s one way, which a letter's exchanges in series multiply (reasoned). In the other 17 a wire falls to 2.4 to 8 kbit/s, unknown to its ends. Their letters total 1 to 15 kB, so bytes may force a few, and not most. The code behind those was not traced. |
 
 ## Two suspected regressions
 
 - **Two large towns' first letter** did not get slower with de82689f. Over 12 seeds, the slowest letters took 15.3, 13.3 and 12.7 s just before it, and 13.3, 10.5 and 8.7 s now. The towns' books take up to all of the radio in both, and any change of timing draws the dice again.
 - **Four nodes that cannot hear each other** take a median of 113 s for a first text, over 48 seeds at 2.4 kbit/s, and 70 without `passedOver`. Each link there takes itself for a pair, and so resends a frame that only waits behind the others. At 1 and 5.5 kbit/s it makes no difference. That medium is the tests' own, with an address for each friend, and the rule saves a hamlet 4 s of its p99. It stays.
+
+A status on a shared channel counts other nodes' frames in `bad_packets`. That was left.
