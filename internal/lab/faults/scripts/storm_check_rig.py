@@ -24,13 +24,13 @@ class Letter:
         self.tries, self.ids, self.seen, self.reads, self.cancel, self.alert = [], set(), [], [], INF, None
         self.for_nobody = INF  # when its sender was first told that there is no such person
 
-    def sum_up(self, may_be_lost: Callable[[dict], bool]) -> None:
+    def sum_up(self, may_go_anew: Callable[[dict], bool]) -> None:
         """It was taken between `start` and `end`, by one of `maybe`. `end` is infinite if no answer said so.
-        If every disk that took it may have been lost, a repeat may have been taken as new."""
+        After its sender's lost disk, a repeat may have taken a new place."""
         self.who, self.person = self.tries[0].get("who", ""), self.tries[0].get("person", "")
         self.role = self.tries[0].get("role")
         self.writer = "guest" if self.who.startswith("guest") else self.who
-        self.ok = min((t for t in self.tries if t["status"] == 202), key=lambda t: (may_be_lost(t), t["e"]), default=None)
+        self.ok = min((t for t in self.tries if t["status"] == 202), key=lambda t: (may_go_anew(t), t["e"] * (-1 if may_go_anew(t) else 1)), default=None)
         self.end = self.ok["e"] if self.ok else INF
         self.maybe = [t for t in self.tries if t["status"] in (0, 202, 500) and t["s"] <= self.end]
         self.start = min((t["s"] for t in self.maybe), default=INF)
@@ -296,7 +296,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
     for m, holders in carried.items():
         dry = drained[m.to, m.person if m.person in plan[m.to]["desks"] else "", ""]
         tested["CO1"] += m.arrived < INF and hit([m.src], ["shifts"], m.arrived, m.arrived)
-        for c, since in holders.items() if m.person != "guest" else ():
+        for c, since in holders.items() if m.person not in ("guest", "ghost") else ():
             for t in dry[bisect.bisect(dry, since + 32):bisect.bisect(dry, min(m.arrived - 7, m.cancel, m.soonest, m.settled))]:
                 tested["CO3"] += 1
                 if m.to in piece(int(t))[0][c]:
@@ -450,7 +450,7 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             flag("A6 one id for two messages", m)
 
     for m in letters.values():
-        m.sum_up(limits.may_be_lost)
+        m.sum_up(limits.may_go_anew)
         for t in m.tries:
             if reused := t.get("key") and t["key"] != m.tag:
                 tested["I3"] += t["status"] == 400
@@ -696,10 +696,12 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
     for x in by["offer"] + by["ack"] + [x for x in by["state"] if not x.get("wait")]:
         if x["e"] - x["s"] > 24 and not troubled(x["n"], x["s"] - 1, x["e"]):
             flag(f"A3 no answer in 24 s to a call ({x['k']})", x["n"], f"with {piece(int(x['e']))[1]}", x["s"])
-    # A call that waits must answer once another call has shown that there is news.
+    # A call that waits must answer once another call has shown that there is news. A starved machine is slow with all calls.
+    slow = [x for x in by["look"] + by["muted"] + by["outbox"] + by["state"] if not x.get("wait") and not x.get("cancel") and x["e"] - x["s"] > 0.5]
+
     def slept(x: dict, news: float, what: str, m: Letter) -> None:
         tested["T9"] += x["e"] - x["s"] > 1
-        if x["e"] > max(news, x["s"]) + 2 and not troubled(x["n"], x["s"] - 1, x["e"]) and not any(x["s"] < s < x["e"] for s in closed[x["n"]]):  # a wait outlasts a start
+        if x["e"] > max(news, x["s"]) + 2 and not any(y["n"] == x["n"] and x["e"] - 3 < y["e"] and y["s"] < x["e"] for y in slow) and not troubled(x["n"], x["s"] - 1, x["e"]) and not any(x["s"] < s < x["e"] for s in closed[x["n"]]):  # a wait outlasts a start
             flag(f"T9 {what} went on waiting", m, f"from {x['s'] - t0:.2f} to {x['e'] - t0:.2f}", x["e"])
     for x in by["state"]:
         if x.get("wait") and x["status"] == 200:
@@ -718,7 +720,8 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
     for x in by["outbox"]:
         tested["D11"] += 1
         listed = [by_id[r[0]] for r in x["rows"] if r[0] in by_id]
-        if len(set(listed)) < len(listed) or any(b.end < a.start < INF for a, b in zip(listed, listed[1:])):
+        became_whole = x.get("partial") and any(x["s"] < f["whole"] < x["e"] + 4 for f in at[x["n"]])  # its cursor then begins again, to bring the older mail
+        if not became_whole and (len(set(listed)) < len(listed) or any(b.end < a.start < INF for a, b in zip(listed, listed[1:]))):
             flag("D11 the outbox repeats or is out of order", x["n"], "", x["s"])
         listed = set(listed)
         for m in mine[x["n"], x.get("who", "")]:

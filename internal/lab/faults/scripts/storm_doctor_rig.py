@@ -5,7 +5,7 @@ import os
 from collections import Counter
 from collections.abc import Callable
 
-from storm_record_rig import fields, fork
+from storm_record_rig import STRAY, fields, fork
 from storm_check_rig import check
 
 
@@ -109,6 +109,50 @@ def feature_changes(events: list[dict]) -> dict:
     }
 
 
+def service_changes(events: list[dict]) -> dict:
+    """Those for storm_services_rig.py. Some need a record with a flood and a withdrawal."""
+    setup, end = next(x for x in events if x["k"] == "setup"), max(x["s"] for x in events)
+    every = lambda ev, k, test=lambda x: True: [x for x in ev if x["k"] == k and test(x)]
+    exported = lambda ev, test=lambda r: True: [r for x in every(ev, "export", lambda x: x["final"]) for r in x["rows"] if test(r)]
+    swept = lambda ev: [node for x in every(ev, "sweep") for node in x["nodes"] if node["state"] == "answered"]
+    served = lambda ev: every(ev, "state", lambda x: x["final"] and x["state"] == "delivered" and x["more"].get("served_by"))[0]
+    cell = lambda i, value, test=lambda r: True: lambda ev: [r.__setitem__(i, value) for r in exported(ev, test)]
+
+    def second_member(ev: list) -> None:
+        x, row = next((x, r) for x in every(ev, "page") for r in x["rows"] if r[7].get("role"))
+        every(ev, "page", lambda y: y["n"] != x["n"] and y["n"] in setup["members"])[-1]["rows"].append(row)
+
+    def stalled(ev: list, why: str) -> None:
+        x = served(ev)
+        ev.append(every(ev, "outbox", lambda y: (y["n"], y["who"]) == (x["n"], x["who"]))[-1] | {"s": end + 99, "e": end + 99, "rows": [[x["id"], "pending", why, 99, {}]]})
+
+    def stray_is_heard(ev: list) -> None:
+        x = every(ev, "offer", lambda x: x["n"] == STRAY and x["id"] and x["to"] in setup["plan"] and x["to"] != STRAY)[-1]
+        every(ev, "state", lambda y: y["id"] == x["id"])[-1].update(state="delivered", reason="")
+        x.update(s=end + 99, e=end + 99)
+
+    def refused_at_half_open(ev: list) -> None:
+        for x in every(ev, "offer", lambda x: x["partial"] and not x["key"]):
+            x.update(status=503)
+    return {
+        "RO1": second_member, "RO2": lambda ev: served(ev)["more"].update(served_by="nobody"), "RO3": lambda ev: stalled(ev, "answer"),
+        "RO5": lambda ev: [r.__setitem__(2, "members") for x in every(ev, "outbox") for r in x["rows"]],
+        "HO1 partial": lambda ev: every(ev, "outbox")[0].update(partial=True), "HO1 a half-open": lambda ev: [x.update(partial=None) for x in every(ev, "outbox")],
+        "HO2": refused_at_half_open, "HO3": lambda ev: stalled(ev, "history"),
+        "HO4": lambda ev: [r.__setitem__(2, "answer") for x in every(ev, "outbox") for r in x["rows"] if r[2] in ("history", "room")],
+        "RV1": lambda ev: every(ev, "theft")[-1].update(status=200), "RV2": lambda ev: every(ev, "hook", lambda x: x["kind"] == "message")[0].update(who="retired"),
+        "VO1": lambda ev: every(ev, "offer", lambda x: x["to"].startswith("cape-"))[0].update(barred="revoked"), "VO2": stray_is_heard,
+        "EX1": lambda ev: [x["rows"].extend(x["rows"][:1]) for x in every(ev, "export")], "EX2": lambda ev: every(ev, "export", lambda x: x["who"] and x["final"])[0].update(who=""),
+        "EX3 the export has a wrong state": cell(6, "true"), "EX3 the export has a wrong text": cell(10, "another's"), "D7 a final": cell(8, "expired", lambda r: r[7] == "delivered"),
+        "EX4 the export has a wrong date": cell(0, "2020-01-01T00:00:00Z"), "EX4 the export has a wrong delay": cell(9, "999"),
+        "EX5": lambda ev: [x["rows"].pop() for x in every(ev, "export", lambda x: x["rows"])],
+        "MU1": lambda ev: [x.update(names=[]) for x in every(ev, "muted")], "MU1 a": lambda ev: [r[7].update(muted=True) for x in every(ev, "page") for r in x["rows"]],
+        "HE1": lambda ev: every(ev, "sweep", lambda x: x["status"] == 403)[0].update(status=202), "HE2": lambda ev: swept(ev)[0].update(uptime_s=999),
+        "HE3": lambda ev: swept(ev)[0].update(friends=99), "HE4": lambda ev: [x["warnings"].append("catching_up") for x in swept(ev)],
+        "HE5": lambda ev: [x.update(state="silent") for x in swept(ev)],
+    }
+
+
 def doctor(events: list[dict]) -> bool:
     """Each change to a record must add a breach of the promise that it names."""
     breaches = lambda: {p: sum(not limit for *_, limit in rows) for p, rows in check(events)[0].items()}
@@ -159,7 +203,7 @@ def doctor(events: list[dict]) -> bool:
         "O9": lambda ev: pick(ev, "error").update(code="odd"), "A7": lambda ev: ev.append({"k": "crash", "n": "n0", "s": end}),
     }
     if any(x["k"] == "setup" and "plan" in x for x in events):
-        changes |= feature_changes(events)
+        changes |= feature_changes(events) | service_changes(events)
     caught = 0
 
     def trial(promise: str, change: Callable) -> None:  # in a process of its own, which has a copy of the record

@@ -12,8 +12,9 @@ if TYPE_CHECKING:
     from storm_check_rig import Letter
 
 UNKNOWN, EARLY, STUCK = "D5/D6", "B2 failed before", ("B6/T4/T2", "T2/T3/T4", "HO4")
-FORGOTTEN = ("D7 a state went back", "D12", "PE7 the last word", "EX4 the export has a wrong delay")  # the sender has lost an outcome
-UNREAD = ("B2/D2", "RD1 a reader missed", "RD1/RD2", "FW3/FW9")  # the destination has lost an entry
+FORGOTTEN = ("D7 a state went back", "D12", "PE7 the last word", "EX4 the export has a wrong delay", "I8/D7", "P4/P12")  # the sender has lost an outcome
+UNREAD = ("B2/D2", "RD1 a reader missed", "RD1/RD2", "FW3/FW9", "PE7 the last word")  # the destination has lost an entry or a refusal
+UNDONE = ("RD5", "MU1", "PE14/PE6", "RD1/FW9")  # a node has lost a change to its tables
 REPEATED = ("C2 a reader with a cursor", "C4", "EX4 the export has a wrong date")
 
 
@@ -42,22 +43,28 @@ class Limits:
         return any(offer["s"] < f["e"] and offer["copies"] <= 1 + len(self.lost_friends(f)) and (offer["copies"] > 1 or not self.covered(f["n"], offer["e"], f["s"]))
                    for f in self.losses if f["n"] == offer["n"])
 
+    def may_go_anew(self, offer: dict) -> bool:
+        """Whether a repeat of an accepted offer may take a new place in the order."""
+        return self.may_be_lost(offer) or any(f["n"] == offer["n"] and offer["s"] < f["e"] and self.was_half_open(f) for f in self.losses)
+
     def covered(self, n: str, s: float, e: float) -> bool:
         return any(x["n"] == n and x["covered"] and s < x["s"] < e for x in self.by["look"])
 
     def may_lack_copies(self, n: str, s: float, e: float, until: float) -> bool:
         """Whether what a node wrote between `s` and `e` may have been only on disks that were lost by `until`."""
         for f in self.losses_at(n, s, until):
-            lost, out = self.lost_friends(f), self.cut_off(n, s, e)
+            lost, out = self.lost_friends(f), self.cut_off(n, s, min(e, f["s"]))
             few = len(set(self.friends[n]) - lost - out) == 0
             if s < f["e"] and (len(lost) > 1 or few or lost and e > f["s"] - 3):
                 return True
         return False
 
     def explain(self, promise: str, m: Letter | str, t: float, letters: dict) -> str | None:
-        if isinstance(m, str):
-            return "A bulletin that has just been replaced can come out of order" if promise.startswith("BU7 an ended") else None
         is_ = lambda *kinds: promise.startswith(kinds)
+        if is_("BU7 an ended"):
+            return "A bulletin that has just ended can come late"
+        if isinstance(m, str):
+            return "The last copy" if is_(*UNDONE) and any(map(self.lost_friends, self.losses_at(m, 0, t))) and self.may_lack_copies(m, 0, t, t) else None
         start = min(x["s"] for x in m.tries)
         at_src, at_dst = self.losses_at(m.src, start, t), self.losses_at(m.to, start, t)
         words = {o[2] for o in m.seen}
@@ -66,9 +73,11 @@ class Limits:
             return "The last copy"
         if is_(*FORGOTTEN) and self.may_lack_copies(m.src, start, min(m.settled, t), t):
             return "The last copy"
-        if is_(*UNREAD) and self.may_lack_copies(m.to, start, min([m.delivered, t, *m.reads]), t):
+        if is_(*UNREAD) and self.may_lack_copies(m.to, start, min([m.delivered, m.for_nobody, t, *m.reads]), t):
             return "The last copy"
-        if alone and is_(*REPEATED) and m.src == m.to and len(m.tries) > 1:
+        if is_("C4") and self.may_lack_copies(m.to, m.reads[0], t, t):
+            return "Done alone"
+        if is_(*REPEATED) and m.src == m.to and len(m.tries) > 1 and (alone or self.may_lack_copies(m.src, start, m.tries[0]["e"], t)):
             return "Done alone"
         if is_("I3") and (first := next((x for x in letters.values() if x.tag == m.tries[0]["key"]), None)) and any(x["status"] == 202 and self.may_be_lost(x) for x in first.tries):
             return "Done alone"
@@ -84,8 +93,8 @@ class Limits:
                 return "New keys"
         if is_(*STUCK) and any(start < f["e"] and self.was_passed(m, f, letters) for f in at_src):
             return "Passed while half open"
-        if is_(EARLY) and m.role and any(start < f["e"] for f in at_src):
-            return "A waiting letter to a role fails early if its sender loses its disk"
+        if is_(*STUCK, "RO3") and m.role and any(start < f["e"] for f in self.losses_at(m.src, start, t)):
+            return "A letter to a role can wait out its deadline after its sender's lost disk"
         if is_(EARLY) and m.person and any(self.was_half_open(f) and self.one_had_left(m, f, letters) for f in at_dst):
             return "Mail for a dormant person can fail early"
         if is_("PE1/PE8") and any(self.was_half_open(f) and f["whole"] > t - 2 for f in at_dst) and "delivered" in words:
@@ -93,7 +102,9 @@ class Limits:
         return None
 
     def was_half_open(self, loss: dict) -> bool:
-        return any(x.get("partial") and x["n"] == loss["n"] and loss["s"] < x["e"] < loss["whole"] + 6 for x in self.by["page"] + self.by["offer"])
+        if "half_open" not in loss:
+            loss["half_open"] = any(x.get("partial") and x["n"] == loss["n"] and loss["s"] < x["e"] < loss["whole"] + 6 for x in self.by["page"] + self.by["offer"])
+        return loss["half_open"]
 
     def is_gone(self, n: str) -> bool:
         return any(f.get("n") == n and f["e"] == FOREVER for f in self.faults)

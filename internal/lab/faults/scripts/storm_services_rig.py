@@ -35,6 +35,10 @@ class Services:
         """Whether the node lost a disk, or had yet to catch up, at some time from `s` to `e`."""
         return any(f["n"] == n and f["s"] < e and f["whole"] > s for f in self.losses)
 
+    def stays_behind(self, n: str, t: float) -> bool:
+        """Calls that are under way as a node becomes whole can be refused, and its mail pauses."""
+        return self.behind(n, t, t) and self.behind(n, t + 5, t + 5)
+
     def reach(self, n: str, t: float) -> set[str]:
         return self.piece(int(t))[2][n]
 
@@ -82,7 +86,7 @@ class Services:
             first = m.tries[0]
             self.tested["HO2 sent"] += bool(m.ok and m.ok.get("partial") and m.reads)
             self.tested["HO2 taken"] += any(n == m.to and s < t < e for t in m.reads[:1] for n, s, e in spans)
-            if not m.alert and not m.who and m.to != m.src and (not first["key"] or first.get("stamp") and first["key"] == m.tag) and self.behind(m.src, first["s"], first["e"]):
+            if not m.alert and not m.who and m.to != m.src and (not first["key"] or first.get("stamp") and first["key"] == m.tag) and self.stays_behind(m.src, first["e"]):
                 if self.reach(m.src, first["s"]) - {m.src}:
                     self.tested["HO2 in 30 s"] += 1
                     if first["status"] == 503:
@@ -91,7 +95,7 @@ class Services:
             ends = [m.src, *(self.setup["members"] if m.role else [m.to])]
             if why == "history" and not any(self.behind(n, 0 if self.troubled(n, x["s"] - 32, x["e"]) or n not in self.reach(m.src, x["s"]) else x["s"] - 32, x["e"]) for n in ends):
                 self.flag("HO3 waits for history, though both ends are whole", m, "", x["e"])
-            if state == "pending" and m.end < x["s"] - 33 and m.to in self.reach(m.src, x["s"]) and any(self.behind(n, x["s"], x["e"]) for n in (m.src, m.to)):
+            if state == "pending" and m.end < x["s"] - 33 and m.to in self.reach(m.src, x["s"]) and any(self.stays_behind(n, x["e"]) for n in (m.src, m.to)):
                 self.tested["HO4 " + why] += 1
                 if why not in ("history", "turn", "members") and not (why == "room" and m.person):  # she may be dormant
                     self.flag("HO4 a half-open node's mail waits on a path that is up", m, why, x["e"])
