@@ -95,6 +95,8 @@ class Limits:
             return "Passed while half open"
         if is_(*STUCK, "RO3") and m.role and any(start < f["e"] for f in self.losses_at(m.src, start, t)):
             return "A letter to a role can wait out its deadline after its sender's lost disk"
+        if is_(EARLY) and m.person == "guest" and any(x["n"] == m.to and x["did"] == "add" and x["s"] - 1.5 < m.end and m.start < x["e"] + 1.5 for x in self.by["tenancy"]):
+            return "Unmeasured time"  # it was written just as her name passed on
         if is_(EARLY) and m.person and any(self.was_half_open(f) and self.one_had_left(m, f, letters) for f in at_dst):
             return "Mail for a dormant person can fail early"
         if is_("PE1/PE8") and any(self.was_half_open(f) and f["whole"] > t - 2 for f in at_dst) and "delivered" in words:

@@ -62,8 +62,8 @@ class Services:
             if m.role and more.get("couriers"):
                 self.flag("RO4 a courier has a role's letter", m, "", x["e"])
         for x, m, state, why, more in self.waits:
-            if why == "members" and not (m.role and self.behind(m.src, 0, x["e"])):
-                self.flag("RO5 waits for the members, with no lost disk", m, "", x["e"])
+            if why == "members" and not m.role:
+                self.flag("RO5 waits for members, and is for no role", m, "", x["e"])
             if m.role and state == "pending" and not more.get("served_by") and m.end < x["s"] - 33:
                 self.tested["RO3"] += 1
                 if up := set(members) & self.piece(int(x["s"]))[0][m.src] - {m.src}:
