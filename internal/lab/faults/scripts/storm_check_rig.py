@@ -22,6 +22,7 @@ class Letter:
     def __init__(self, src: str, to: str, tag: str, sum: str) -> None:
         self.src, self.to, self.tag, self.sum = src, to, tag, sum
         self.tries, self.ids, self.seen, self.reads, self.cancel, self.alert = [], set(), [], [], INF, None
+        self.couriers = self.unasked = False
         self.for_nobody = INF  # when its sender was first told that there is no such person
 
     def sum_up(self, may_go_anew: Callable[[dict], bool]) -> None:
@@ -197,16 +198,15 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
                 flag("PE7 the last word does not say that there is no such person", m, "", x["e"])
             elif not x["for_nobody"] and m.cancel == INF and x["e"] < m.soonest and surely_lacks(m, m.start, x["e"]):
                 flag("PE7 not told that there is no such person", m, "", x["e"])
-    last_words = {by_id[x["id"]]: [x] for x in by["state"] if x["final"] and x["status"] == 200}
+    last_words = {by_id[x["id"]]: [x] for x in by["state"] if x["final"] and x["status"] == 200 and x["reason"] != "unknown"}
     for m in letters.values():
         where = {who: e for id in m.ids for who, e in boxes.get(id, {}).items()}
-        delivered = min((o[1] for o in m.seen if o[2] == "delivered"), default=INF)
-        m.arrived = min([delivered, *where.values(), *m.reads[:1]])
+        m.arrived = min([m.delivered, *where.values(), *m.reads[:1]])
         if len(where) > 1:
             flag("B2/PE8 one message in two inboxes", m, str(sorted(where)), max(where.values()))
         if where and any(o[2] == "expired" for o in m.seen):
             flag("D3 expired, but a reader got it", m)
-        judge_absence(m, delivered)
+        judge_absence(m, m.delivered)
         if m.writer == "guest" and m.ok and m.person != "guest" and not where and settled and not {m.src, m.to} & gone and m.person in plan[m.to]["desks"] and not any(o[2] == "unknown" for o in m.seen):
             flag("PE6 a removed person's message never came", m)
         for who, stay in stays[m.to].items() if m.person == "guest" else ():

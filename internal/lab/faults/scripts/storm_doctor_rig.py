@@ -132,8 +132,7 @@ def service_changes(events: list[dict]) -> dict:
         x.update(s=end + 99, e=end + 99)
 
     def refused_at_half_open(ev: list) -> None:
-        for x in every(ev, "offer", lambda x: x["partial"] and not x["key"]):
-            x.update(status=503)
+        ev += [x | {"status": 503, "id": None, "tag": x["tag"] + "!"} for x in every(ev, "offer", lambda x: x["partial"] and not x["key"])]
     return {
         "RO1": second_member, "RO2": lambda ev: served(ev)["more"].update(served_by="nobody"), "RO3": lambda ev: stalled(ev, "answer"),
         "RO5": lambda ev: [r.__setitem__(2, "members") for x in every(ev, "outbox") for r in x["rows"]],

@@ -91,6 +91,12 @@ class Limits:
                 return "Passed while half open"
             if STRAY in (m.src, m.to):
                 return "New keys"
+            near = [m.to, *self.friends.get(m.to, [])]
+            restarted = {x["n"] for x in self.by["start"] if self.by["setup"][0]["s"] + 5 < x["s"] < t}
+            if m.couriers and set(near) <= restarted and all(any(self.losses_at(n, 0, t) for n in names) for names in (near, self.couriers_of(m))):
+                return "A carried message can be unknown though neither end lost a disk"
+        if is_("T2/T3/T4") and m.couriers and "unconfirmed" in words and any(map(self.is_gone, self.couriers_of(m))):
+            return "A failed message stays unconfirmed while its courier is away"
         if is_(*STUCK) and any(start < f["e"] and self.was_passed(m, f, letters) for f in at_src):
             return "Passed while half open"
         if is_(*STUCK, "RO3") and m.role and any(start < f["e"] for f in self.losses_at(m.src, start, t)):
@@ -107,6 +113,12 @@ class Limits:
         if "half_open" not in loss:
             loss["half_open"] = any(x.get("partial") and x["n"] == loss["n"] and loss["s"] < x["e"] < loss["whole"] + 6 for x in self.by["page"] + self.by["offer"])
         return loss["half_open"]
+
+    def couriers_of(self, m: Letter) -> set[str]:
+        """Those that its sender may have used, and those to which they pass it."""
+        plan = self.by["setup"][0]["plan"]
+        first = {*self.friends[m.src], *plan[m.src]["named_couriers"]}
+        return first | {name for n in first for name in plan[n]["named_couriers"]}
 
     def is_gone(self, n: str) -> bool:
         return any(f.get("n") == n and f["e"] == FOREVER for f in self.faults)

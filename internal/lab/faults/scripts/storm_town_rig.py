@@ -728,6 +728,7 @@ class Town(Storm):
         self.gone.add(STRAY)
         self.record("fault", kind="withdraw", n=STRAY, s=s, e=FOREVER)
         self.announce(notice, r)
+        spawn(lambda: self.rest(30) or self.bury([self.named(STRAY)]))
 
     def announce(self, notice: str, r: random.Random) -> None:
         """Carries a notice to three nodes, so that one lost disk does not take it."""
