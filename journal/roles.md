@@ -48,7 +48,7 @@ A first build made every keyed letter of a replaced clinic wait for all members.
 ## An image of the sender
 
 Any start may be one from an image, and the friends that would show it may be off. With the member that had the letter in reach, two members got it in 3 of 3 seeds.
-So a roll call comes before a letter of an earlier run moves or leaves. It also comes before a key's letter, until every friend has answered.
+So a roll call comes before a letter of an earlier run moves or leaves. It also comes before the first letter with a key.
 
 The call needs no new question. A member's last is in every answer. If the log lacks it, the node knows that it is on an image. If it is the letter's own number, the letter stays.
 
@@ -57,9 +57,9 @@ The call needs no new question. A member's last is in every answer. If the log l
 | Wait for every member, or else every friend | No double at all. But after a power cut that one friend and one member do not outlast, waiting mail never goes, against the promise of 30 s. |
 | Ask about each letter by its tag | Only reasoned. It is a poll for each letter, and is no surer. |
 | Put the boot into the key's stamp, so that the page's keys need no call | Not built. The stamp would change at each restart, and the page makes an alert's second key from it. |
-| **One call for all letters, which ends 2 to 10 s after the first answer** | Chosen. With a friend and a member off since the start, a key's letter takes 3.1 s in the simulator, and one with no key 1.07 s. |
+| **One call for all letters, which ends 2 to 10 s after the first answer** | Chosen. The question to a silent member stays open, so there is one call in a run. With the first member off, the first letter with a key takes 3.6 to 3.9 s in the simulator, and later ones 1.07 s. |
 
-A fixed 2 s was a wrong guess: the queue of a replayed letter waits up to 10 s for a friend to time it, and so the member that had the letter was not even asked. A member now gets 10 s more until it has missed an answer.
+A fixed 2 s was a wrong guess: the queue of a replayed letter waits up to 10 s for a friend to time it, and so the member that had the letter was not even asked. A member now gets up to 10 s more, until 2 s after it has missed an answer.
 
 **The limit** has two histories.
 
@@ -70,7 +70,8 @@ Its disk, A and the first member are the same in both, and nobody else answers. 
 In the second it must not go. Keeping more does not help, as only B and the second member saw anything. A member that answers only after the call is silent for that purpose, and a longer call would only move that edge.
 So it goes, and an image whose `data/` is emptied is safe. `TestLimitAnImageSendsALetterToAnotherMember` plays it. A second reader (a model) refuted the earlier form, which had the second member in reach, and failed to refute this one.
 
-A repeated key gets no call once all the friends that the image lists have answered. A friend that was made after the image could be the only one that knows. A call for each such letter would cost 2 s whenever any member is off.
+My first build called the roll for each letter with a key, but only until all friends had answered. A second reader (a model) broke both halves. A stream of keys kept a call going, so no letter ever moved past a member that was off.
+And a friend that is newer than the image can be the only one that knows, which gave a double with the member in reach.
 
 ## Wrong guesses
 

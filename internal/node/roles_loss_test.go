@@ -179,3 +179,44 @@ func TestARoleGetsItsMailAfterAPowerCutThatAFriendAndAMemberDoNotOutlast(t *test
 			servedBy(t, net, toNurse("a"), "second", 10*time.Second), servedBy(t, net, toNurse(""), "second", 10*time.Second))
 	}
 }
+
+func TestAStreamOfKeysPassesAMemberThatHasBeenOffSinceTheStart(t *testing.T) {
+	for _, delay := range []time.Duration{30 * ms, 300 * ms} {
+		net := townOfClinics(t, sim.Options{Seed: 1, Check: true}, delay, 10_000)
+		appoint(t, net, 1, identity.Role{Members: nurses})
+		toEach(net.Kill, "home", "hub", "first")
+		net.Start("home")
+		net.Run(time.Minute)
+		const letters = 200
+		for i := range letters {
+			net.Send("home", toNurse(fmt.Sprint(i)))
+			net.Run(200 * ms)
+		}
+		if arrived := len(net.Inbox("second")); arrived < letters*3/4 {
+			t.Errorf("on links of %s, %d letters have arrived as the stream ends", delay, arrived)
+		}
+	}
+}
+
+func TestAMemberThatMissedTheRollCallShowsTheImageOnceItIsBack(t *testing.T) {
+	for seed := range uint64(3) {
+		net := townWithNurse(t, seed)
+		net.IgnoreOutcomes("home")
+		net.Snapshot("home")
+		toEach(net.Kill, "mast", "first")
+		net.Run(time.Minute)
+		servedBy(t, net, toNurse("a"), "second", 30*time.Second)
+		toEach(net.Kill, "home", "hub", "second")
+		net.RollbackImage("home")
+		toEach(net.Start, "mast", "first", "home")
+		net.Run(time.Minute)
+		servedBy(t, net, toNurse("b"), "first", 10*time.Second)
+		net.Run(time.Duration(seed) * time.Hour)
+		net.Start("second")
+		net.Run(30 * time.Second)
+		net.Send("home", toNurse("a"))
+		if net.Run(time.Minute); lettersAtClinics(net) != 2 {
+			t.Errorf("seed %d: %d letters have arrived", seed, lettersAtClinics(net))
+		}
+	}
+}

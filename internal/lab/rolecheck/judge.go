@@ -260,9 +260,14 @@ func (j *judge) probe() map[int][]identity.Name {
 	return reached
 }
 
-// mayBePassed reports whether a letter's sender has lost its disk since, and has offered later mail that could reach a member.
+// mayBePassed reports whether a letter's sender has lost its disk since, and other mail of that sender has reached a member, or has
+// failed and so may have been with one.
 func (j *judge) mayBePassed(l *letter) bool {
-	laterLetter := func(other *letter) bool { return other != l && other.from == l.from && other.last >= l.first }
+	laterLetter := func(other *letter) bool {
+		arrived := slices.ContainsFunc(j.got[other], func(a arrival) bool { return a.at >= l.first })
+		failed := other.last >= l.first && slices.ContainsFunc(other.states, func(s state) bool { return s.State == mail.Failed })
+		return other != l && other.from == l.from && (arrived || failed)
+	}
 	laterRow := func(r scenario.Row) bool {
 		return r.From == l.from && r.At >= l.first && slices.Contains(j.everMembers(), j.name(r.To))
 	}

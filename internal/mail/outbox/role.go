@@ -72,9 +72,10 @@ func (a address) member() identity.Name {
 
 // A switchboard has a hunt for each role that mail is waiting for.
 type switchboard struct {
-	o     *Outbox
-	hunts []*hunt
-	lasts map[identity.Name]mark.Mark // of each member that has answered, before this outbox sent it anything
+	o      *Outbox
+	hunts  []*hunt
+	lasts  map[identity.Name]mark.Mark // of each member that has answered, before this outbox sent it anything
+	absent []*Query                    // to those that have missed a roll call
 }
 
 func (s *switchboard) isRole(name identity.Name) bool {
@@ -265,6 +266,7 @@ func (s *switchboard) adopt(now time.Duration, q *queue) {
 // advance follows the queues, which show whether members answer.
 func (s *switchboard) advance(now time.Duration) (next time.Duration) {
 	next = wire.Never
+	s.dropReturned()
 	for _, h := range slices.Clone(s.hunts) {
 		next = min(next, h.advance(now))
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -19,11 +18,13 @@ import (
 // still has it, and so stays with that member.
 //
 // To wait for a silent member would stop the role's mail after a power cut, whenever one has drowned. So the call ends soon after
-// the first answer of a member that could serve.
+// the first answer of a member that could serve. The question to a silent one stays open. So that is heard as soon as it is back, and
+// no later letter needs another call.
 type rollCall struct {
-	letters []*message // that it is for; it is over if there are none
-	began   time.Duration
-	ends    time.Duration // or 0 until such an answer
+	letters  []*message // that it is for; it is over if there are none
+	began    time.Duration
+	ends     time.Duration // or 0 until such an answer
+	silentAt time.Duration // since when each of the others has missed one, or 0
 }
 
 // The others get as long again as the first answer took, within these bounds.
@@ -32,15 +33,32 @@ const (
 	longestRollCall  = 10 * time.Second
 )
 
-// mayRepeat reports whether an offer's key may have had a first try in such a run. That would have left a note at some friend.
-func (s *switchboard) mayRepeat(offer *mail.Offer) bool {
-	return offer.IdempotencyKey != "" && !offer.NewKey && !s.o.log.Friends.AllVouch()
-}
-
-// callRoll is for such a letter, or one from an earlier run.
+// callRoll is for a letter from an earlier run, or one whose key may have had a first try there.
 func (s *switchboard) callRoll(m *message) {
 	h := s.hunt(m.role)
-	h.roll.letters = append(h.roll.letters, m)
+	if names, _ := h.polled(); slices.ContainsFunc(names, s.uncalled) {
+		h.roll.letters = append(h.roll.letters, m)
+	}
+}
+
+func (s *switchboard) unheard(member identity.Name) bool {
+	_, heard := s.lasts[member]
+	return !heard
+}
+
+func (s *switchboard) uncalled(member identity.Name) bool {
+	return s.unheard(member) && !slices.ContainsFunc(s.absent, func(p *Query) bool { return p.To == member })
+}
+
+// dropReturned ends the questions to absent members that have answered, or never will.
+func (s *switchboard) dropReturned() {
+	s.absent = slices.DeleteFunc(s.absent, func(p *Query) bool {
+		over := !s.unheard(p.To) || s.o.Self.Notices.Revoked(p.To)
+		if over {
+			s.o.withdrawAll(p)
+		}
+		return over
+	})
 }
 
 // awaitsRoll reports whether a letter must not begin to leave for that reason.
@@ -76,6 +94,15 @@ func (h *hunt) advanceRoll(now time.Duration) (next time.Duration, calling bool)
 	if next = h.askRoll(now, names); now < next {
 		return next, true
 	}
+	if h.roll.ends != 0 && h.roll.ends <= now {
+		h.probes = slices.DeleteFunc(h.probes, func(p *Query) bool {
+			silent := h.o.roles.uncalled(p.To)
+			if silent {
+				h.o.roles.absent = append(h.o.roles.absent, p)
+			}
+			return silent
+		})
+	}
 	h.roll = rollCall{}
 	for _, name := range names {
 		if q := h.o.queueOf(name); q != nil {
@@ -91,8 +118,7 @@ func (h *hunt) askRoll(now time.Duration, names []identity.Name) (ends time.Dura
 	for len(r.letters) > 0 && !r.letters[0].pending() {
 		r.letters = r.letters[1:]
 	}
-	unheard := func(name identity.Name) bool { _, heard := o.roles.lasts[name]; return !heard }
-	if len(r.letters) == 0 || len(names) < 2 || !slices.ContainsFunc(names, unheard) {
+	if len(r.letters) == 0 || len(names) < 2 || !slices.ContainsFunc(names, o.roles.uncalled) {
 		return now
 	}
 	if h.probe(now, names, r.letters[0], maillog.Last); len(h.probes) == 0 { // the disk is full, and only outcomes can make room
@@ -106,9 +132,13 @@ func (h *hunt) askRoll(now time.Duration, names []identity.Name) (ends time.Dura
 		return wire.Never
 	}
 	r.ends = cmp.Or(r.ends, now+min(max(now-r.began, shortestRollCall), longestRollCall))
-	// A member is not yet silent while its way is slow, or its queue waits for a friend to time a replayed letter.
-	if slices.ContainsFunc(names, func(name identity.Name) bool { return unheard(name) && Door{o}.Progress(name) == Moving }) {
-		return r.ends + longestRollCall
+	// A member is not yet silent while its way is slow, or its queue waits for a friend to time a replayed letter. Nor is it just
+	// after that, as its first look-up counts as a miss.
+	latest := r.ends + longestRollCall
+	if slices.ContainsFunc(names, func(name identity.Name) bool { return o.roles.uncalled(name) && Door{o}.Progress(name) == Moving }) {
+		r.silentAt = 0
+		return latest
 	}
-	return r.ends
+	r.silentAt = cmp.Or(r.silentAt, now)
+	return min(max(r.ends, r.silentAt+shortestRollCall), latest)
 }

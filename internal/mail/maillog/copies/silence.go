@@ -13,11 +13,6 @@ func (fs *Friends) Unanswered(now time.Duration) bool {
 	return slices.ContainsFunc(fs.roster.friends, func(f *friend) bool { return f.up && !f.met && (f.storeless || now >= f.movedAt+silentAfter) })
 }
 
-// AllVouch reports whether every friend has answered this boot, so that one of them would have shown it to be on an image.
-func (fs *Friends) AllVouch() bool {
-	return !fs.Unvouched() && fs.roster.those(func(f *friend) bool { return !f.met }) == 0
-}
-
 // MuteFriends are those whose links are up, and that have long owed an answer or have no store.
 func (fs *Friends) MuteFriends() (names []identity.Name) {
 	for _, f := range fs.roster.friends {
