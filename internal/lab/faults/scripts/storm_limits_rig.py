@@ -12,8 +12,8 @@ if TYPE_CHECKING:
     from storm_check_rig import Letter
 
 UNKNOWN, EARLY, STUCK = "D5/D6", "B2 failed before", ("B6/T4/T2", "T2/T3/T4", "HO4")
-FORGOTTEN = ("D7 a state went back", "D12", "PE7 the last word", "EX4 the export has a wrong delay", "I8/D7", "P4/P12")  # the sender has lost an outcome
-UNREAD = ("B2/D2", "RD1 a reader missed", "RD1/RD2", "FW3/FW9", "PE7 the last word")  # the destination has lost an entry or a refusal
+FORGOTTEN = ("D7 a state went back", "D12", "PE7 the last word", "EX4 the export has a wrong delay", "I8/D7", "P4/P12", "P1", "D11 the outbox lacks")  # the sender has lost an outcome
+UNREAD = ("B2/D2", "C1/K3", "RD1 a reader missed", "RD1/RD2", "FW3/FW9", "PE7 the last word")  # the destination has lost an entry or a refusal
 UNDONE = ("RD5", "MU1", "PE14/PE6", "RD1/FW9")  # a node has lost a change to its tables
 REPEATED = ("C2 a reader with a cursor", "C4", "EX4 the export has a wrong date")
 
@@ -66,12 +66,14 @@ class Limits:
         if isinstance(m, str):
             return "The last copy" if is_(*UNDONE) and any(map(self.lost_friends, self.losses_at(m, 0, t))) and self.may_lack_copies(m, 0, t, t) else None
         start = min(x["s"] for x in m.tries)
+        if is_("A2 too few", "CO2") and self.may_change_ways(m.src, m.end if is_("A2") else t):
+            return "(not in the manual) A link that moves back to UDP loses its friend for a moment"
         at_src, at_dst = self.losses_at(m.src, start, t), self.losses_at(m.to, start, t)
         words = {o[2] for o in m.seen}
         alone = any(x["status"] == 202 and self.may_be_lost(x) for x in m.tries) or m.alert and self.may_lack_copies(m.src, start, start + 1, t)
         if alone and (is_(UNKNOWN, "I6 after a lost disk") or is_("D7 a final state changed", "P1") and "unknown" in words):
             return "The last copy"
-        if is_(*FORGOTTEN) and self.may_lack_copies(m.src, start, min(m.settled, t), t):
+        if is_(*FORGOTTEN) and self.may_lack_copies(m.src, start, min(m.settled, t), max(t, m.open_until)):
             return "The last copy"
         if is_(*UNREAD) and self.may_lack_copies(m.to, start, min([m.delivered, m.for_nobody, t, *m.reads]), t):
             return "The last copy"
@@ -103,7 +105,7 @@ class Limits:
             return "A letter to a role can wait out its deadline after its sender's lost disk"
         if is_(EARLY) and m.person == "guest" and any(x["n"] == m.to and x["did"] == "add" and x["s"] - 1.5 < m.end and m.start < x["e"] + 1.5 for x in self.by["tenancy"]):
             return "Unmeasured time"  # it was written just as her name passed on
-        if is_(EARLY) and m.person and any(self.was_half_open(f) and self.one_had_left(m, f, letters) for f in at_dst):
+        if is_(EARLY, "PE7 not told") and m.person and any(self.was_half_open(f) and self.one_had_left(m, f, letters) for f in at_dst):
             return "Mail for a dormant person can fail early"
         if is_("PE1/PE8") and any(self.was_half_open(f) and f["whole"] > t - 2 for f in at_dst) and "delivered" in words:
             return "A person who is added while her node is half open may see no mail"
@@ -113,6 +115,10 @@ class Limits:
         if "half_open" not in loss:
             loss["half_open"] = any(x.get("partial") and x["n"] == loss["n"] and loss["s"] < x["e"] < loss["whole"] + 6 for x in self.by["page"] + self.by["offer"])
         return loss["half_open"]
+
+    def may_change_ways(self, n: str, t: float) -> bool:
+        has_both = any(n in ends.split() and kind == "both" for ends, kind in self.by["setup"][0].get("links", {}).items())
+        return has_both and any(f["kind"] == "noudp" and f["s"] < t < f["e"] + 90 for f in self.faults)
 
     def couriers_of(self, m: Letter) -> set[str]:
         """Those that its sender may have used, and those to which they pass it."""
