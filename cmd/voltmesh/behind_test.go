@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
@@ -122,6 +123,7 @@ func TestOutboxAndCancel(t *testing.T) {
 	home.refuses("HTTP 404", "cancel", "no-such-id")
 	clinic.kill()
 	stopped, typo := home.do("send", "clinic", "stopped"), home.do("send", "clinc", "typo")
+	sent := time.Now()
 	if list := home.do("outbox"); !strings.Contains(list, stopped) || !strings.Contains(list, "mistyped") {
 		t.Errorf("the outbox is:\n%s", list)
 	}
@@ -133,8 +135,9 @@ func TestOutboxAndCancel(t *testing.T) {
 		t.Errorf("with the destination back: %s", answer)
 	}
 	var left client.Waiting
+	least := time.Since(sent).Truncate(time.Millisecond)
 	check(t, json.Unmarshal([]byte(home.do("outbox", "--json")), &left))
-	if left.ID != typo || left.State != client.Pending || left.WaitingFor != client.ForName || left.AgeS < cancelWait.Seconds() {
+	if left.ID != typo || left.State != client.Pending || left.WaitingFor != client.ForName || left.AgeS < least.Seconds() {
 		t.Errorf("the outbox holds %+v", left)
 	}
 	home.do("send", "clinic", "later", "--wait")
