@@ -33,7 +33,7 @@ Those runs give a commit 5 ms, and work no time. On cheap flash or busy processo
 ## Details that tests demanded
 
 - **A trim would give the note to two friends,** and have the others drop it. So it is written anew.
-- **A cancel may be dark while its note is in hand,** which would hold a name up until the old deadline. So an early failure is noted too. A delivery need not be, as the destination's last shows it.
+- **A cancel may be dark while its note is in hand,** which would hold a name up until the old deadline. So a letter's end is noted too. I had left deliveries out, as the destination's last shows them. A reader of the change gave the destination new keys, and the name waited for a day.
 - **A friend that was cut off** gets the latest 32 such batches when it is back. My first version wrote a note only if a third friend was up.
 - **A held letter's cancel must wait too.** The model showed its refusal passing the old letter. The code had that rule already.
 

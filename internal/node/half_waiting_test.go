@@ -69,6 +69,21 @@ func TestMailThatPilesUpIsKnownToEveryFriendAtOnce(t *testing.T) {
 func TestTheNoteOfALetterThatHasEndedHoldsUpNoMail(t *testing.T) {
 	for name, end := range map[string]func(w *towns, id string){
 		"cancelled": func(w *towns, id string) { w.cancels(id); w.Run(2 * time.Second); w.Start("clinic") },
+		"cancelled after a restart": func(w *towns, id string) {
+			w.restart("home")
+			w.opens("home")
+			w.cancels(id)
+			w.Run(5 * time.Second)
+			w.Start("clinic")
+		},
+		"delivered to keys that are then replaced": func(w *towns, id string) {
+			w.Start("clinic")
+			w.become(resumption, "delivered", id)
+			w.Kill("clinic")
+			w.Announce("c1", w.Replace("clinic"))
+			w.Start("clinic")
+			w.Run(time.Minute)
+		},
 		"expired":   func(w *towns, id string) { w.Run(10 * time.Minute); w.Start("clinic") },
 		"delivered": func(w *towns, id string) { w.Start("clinic"); w.become(resumption, "delivered", id) },
 	} {

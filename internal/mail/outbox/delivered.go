@@ -70,6 +70,7 @@ func (s *settlement) finish(now time.Duration, m *message, verdict letter.Verdic
 	if verdict == letter.Taken || m.left && (plain(verdict) == abandoned || verdict == letter.Unknown && o.history.replayed(m)) {
 		m.to.track.mayHaveArrived(m.number)
 	}
+	o.herald.end(now, m)
 	o.dropBody(m)
 	o.unlink(now, m)
 	m.verdict = verdict

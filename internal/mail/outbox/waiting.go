@@ -14,7 +14,7 @@ import (
 // So the other friends get a note of a letter that waits, which then holds that mail up as the letter itself would.
 // Most letters have arrived before their note is due, and cost nothing. See journal/waiting-letters.md.
 
-// kindWaiting has a letter's number. Its name and its times follow, unless it has failed early.
+// kindWaiting has a letter's number. Its name and its times follow, unless it has ended before its deadline.
 const kindWaiting = batch.WaitingKind
 
 const (
@@ -33,14 +33,14 @@ type herald struct {
 	restsTo time.Duration
 }
 
-// news is that a letter is pending, or that it has failed since its note.
+// news is that a letter is pending, or that it has ended since its note.
 type news struct {
-	of     *message
-	since  time.Duration
-	failed bool
+	of    *message
+	since time.Duration
+	ended bool
 }
 
-func (n news) stale() bool { return !n.failed && !n.of.pending() }
+func (n news) stale() bool { return !n.ended && !n.of.pending() }
 
 func (h *herald) add(n news) {
 	if n.of.role == "" && h.log.Copier.HasOnlookers() { // no half-open outbox waits for a letter to a role
@@ -48,11 +48,13 @@ func (h *herald) add(n news) {
 	}
 }
 
-// failsEarly takes a letter that lapses before its deadline. Its note would hold up new mail until then.
-func (h *herald) failsEarly(now time.Duration, m *message) {
-	if m.heralded {
-		h.add(news{of: m, since: now, failed: true})
+// end takes a letter that lapses or settles. Its note would hold up new mail until its deadline, even if it has arrived, since
+// its destination may lose the last that shows that.
+func (h *herald) end(now time.Duration, m *message) {
+	if m.heralded && h.log.Clock(now) < m.due {
+		h.add(news{of: m, since: now, ended: true})
 	}
+	m.heralded = false
 }
 
 // enter takes a letter that has joined its queue. Mail that piles up for a name that has not answered is noted at once.
@@ -76,20 +78,26 @@ func (h *herald) advance(now time.Duration) (next time.Duration) {
 	if now < next {
 		return next
 	}
+	var rest []news
 	if h.log.Room(maillog.Ordinary, 0) {
-		h.log.AppendForAll(now, h.round())
+		var notes [][]byte
+		notes, rest = h.round()
+		h.log.AppendForAll(now, notes)
 	}
-	h.news, h.hurried, h.restsTo = nil, false, now+noteAfter
+	if h.news, h.hurried, h.restsTo = rest, false, now+noteAfter; len(rest) > 0 {
+		return h.restsTo
+	}
 	return wire.Never
 }
 
-func (h *herald) round() (notes [][]byte) {
+// round also returns the ends that must wait for the next.
+func (h *herald) round() (notes [][]byte, rest []news) {
 	noted := map[identity.Name]int{}
-	for _, n := range slices.Backward(h.news) {
+	for i, n := range slices.Backward(h.news) {
 		switch m := n.of; {
 		case len(notes) == notesInARound:
-			return notes
-		case n.failed:
+			return notes, slices.DeleteFunc(h.news[:i+1], func(n news) bool { return !n.ended })
+		case n.ended:
 			notes = append(notes, encodeNote(kindWaiting, m.number))
 		case m.pending() && noted[m.to.name] < notesForAName && h.log.Copier.Overlooked(m.home):
 			noted[m.to.name]++
@@ -97,7 +105,16 @@ func (h *herald) round() (notes [][]byte) {
 			m.heralded, notes = true, append(notes, wire.AppendMillis(note, m.storedDeadline()))
 		}
 	}
-	return notes
+	return notes, nil
+}
+
+// replay takes a note of an earlier boot, which friends still have.
+func (h *herald) replay(record maillog.Record) {
+	r := wire.NewReader(record.Data[1:])
+	_, number := readNote(r, record.Mark)
+	if m := h.o.loader.replayed(number); m.unsettled != nil {
+		m.heralded = r.Len() > 0
+	}
 }
 
 // trimmed takes a note that friends are about to drop. A copy in the trim would reach only two of them.
