@@ -14,8 +14,11 @@ import (
 // A friend that was away gets this many of the latest such batches.
 const mostForAll = 32
 
-// canLookOn is false for a friend whose link needs its airtime for mail.
-func (f *friend) canLookOn() bool { return f.up && !f.shared && !f.thin() }
+// canLookOn is false for a friend whose link needs its airtime for mail. With no stated rate only a long round trip shows
+// that, and the queue behind it may be just why letters wait.
+func (f *friend) canLookOn() bool {
+	return f.up && !f.shared && !f.thin() && (f.rated || f.roundTrip < 2*margin)
+}
 
 // HasOnlookers reports whether the node has more friends than a batch has copies.
 func (c *Copier) HasOnlookers() bool { return len(c.roster.friends) > copies }
