@@ -97,9 +97,9 @@ Such a term is now also dated by the first batch that follows its return, and th
 
 Seed 31653 of the roles' aim was listed as a fifth. It was the first of these: it fails on the commit that listed it, and passes there with that fix alone.
 
-**The two histories of an age that stays too low** (40323 of that aim). A half-open era knew nothing of the last whole term, and a second loss has taken the node's word that it came later. Their dates are some time apart.
-In one history the dates are right, and the term's letter is that much older. In the other the term ran last, with its date set back, and the letter is young. The disks are the same. Counting the time would fail the young letter early, so it is not counted, and the age is `estimated`.
-For the same reason, two pending letters to one name have no order then, and neither is sent (521085). One of them could be. That changes rule 10, and was not tried.
+**One is open** (40323 of that aim). A half-open era knew nothing of the last whole term, and a second loss has taken the node's word that it came later. So no date counts between them, the age is too low, and the deadline comes late.
+For the same reason, two pending letters to one name have no order then, and neither is sent (521085).
+I took that for a limit, since the term might have run last with its date set back. A second reader refuted it: such a term would have asked the friend that holds the era, and would list the era or a doubt. One that lost nothing came first. `Follows` does not use that yet.
 
 ## Two unknowns that stay
 

@@ -23,9 +23,11 @@ A note is a record like any other. So it needs no new message, friends on versio
 |---|---|---|---|
 | Storm (`gen --seed 7`), no notes | 7,492 | 28.9 | 303 ms |
 | After 1 s | 7,532 | 29.3 | 303 ms |
+| The same, with a note of each end (built) | 7,578 | 29.6 | 302 ms |
 | At once | 9,206 | 42.6 | 298 ms |
 | Hurricane (`--seed 8`), no notes | 9,081 | 29.7 | 255 ms |
 | After 1 s | 9,215 | 30.9 | 247 ms |
+| The same, with a note of each end (built) | 9,313 | 31.9 | 247 ms |
 | At once | 10,847 | 42.8 | 244 ms |
 
 Those runs give a commit 5 ms, and work no time. On cheap flash or busy processors, half as many syncs again would not be free. `noteAfter` is the one constant that chooses.
@@ -35,6 +37,7 @@ Those runs give a commit 5 ms, and work no time. On cheap flash or busy processo
 - **A trim would give the note to two friends,** and have the others drop it. So it is written anew.
 - **A cancel may be dark while its note is in hand,** which would hold a name up until the old deadline. So a letter's end is noted too. I had left deliveries out, as the destination's last shows them. A reader of the change gave the destination new keys, and the name waited for a day.
 - **A friend that was cut off** gets the latest 32 such batches when it is back. My first version wrote a note only if a third friend was up.
+- **On a full channel of unknown rate, notes made mail late.** Letters wait there, and each note went to eight friends over the same channel. Survey seed 830027 had late mail with 16 of 16 dice, against 5 before. I nearly took that for luck, as my first "dice" had drawn other networks. Such a link now gets no notes while its round trip is over 200 ms, and 5 of 8 dice are late where 4 were.
 - **A held letter's cancel must wait too.** The model showed its refusal passing the old letter. The code had that rule already.
 
 ## What is left
@@ -42,7 +45,7 @@ Those runs give a commit 5 ms, and work no time. On cheap flash or busy processo
 A letter is still passed if it had no note at the friends in reach:
 
 - It was accepted in the last second, and was alone in waiting for its name. On real processes, three letters that are sent in a row just before the kill all arrive. The second one's note does that.
-- Those friends are on thin or shared links, whose airtime the mail needs.
+- Those friends are on thin, shared or queued links, whose airtime the mail needs.
 - It was in a burst. Each second has room for 64 notes, four for each name, and the latest letters get those.
 
 That is a choice of cost and no proof, so it stays a known issue.
