@@ -290,7 +290,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
         if state == "pending" and m.ok and asks(m, m.ok) and m.end < s - 37 and any(f.get("n") == m.to and f["kind"] in ("shifts", "kill", "power") and f["s"] < s - 37 and f["e"] > e for f in faults):
             helpers = [c for c in friends[m.src] if c in piece(int(s))[0][m.src] & piece(int(s) - 5)[0][m.src] and plan[c]["carry_for"] != "nobody"]
             tested["CO2"] += bool(helpers)
-            if helpers and not more.get("couriers") and not more.get("no_courier"):
+            if helpers and m not in carried and not more.get("no_courier"):  # none is named while a pouch is being replaced
                 flag_once("CO2 no courier after 35 s", m, str(helpers), e)
     cancels = {x["id"]: x["e"] for x in reversed(by["state"]) if x["cancel"] and x["status"] == 200}
     for m, holders in carried.items():

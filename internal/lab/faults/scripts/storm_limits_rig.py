@@ -66,8 +66,6 @@ class Limits:
         if isinstance(m, str):
             return "The last copy" if is_(*UNDONE) and any(map(self.lost_friends, self.losses_at(m, 0, t))) and self.may_lack_copies(m, 0, t, t) else None
         start = min(x["s"] for x in m.tries)
-        if is_("A2 too few", "CO2") and self.may_change_ways(m.src, m.end if is_("A2") else t):
-            return "(not in the manual) A link that moves back to UDP loses its friend for a moment"
         at_src, at_dst = self.losses_at(m.src, start, t), self.losses_at(m.to, start, t)
         words = {o[2] for o in m.seen}
         alone = any(x["status"] == 202 and self.may_be_lost(x) for x in m.tries) or m.alert and self.may_lack_copies(m.src, start, start + 1, t)
@@ -115,10 +113,6 @@ class Limits:
         if "half_open" not in loss:
             loss["half_open"] = any(x.get("partial") and x["n"] == loss["n"] and loss["s"] < x["e"] < loss["whole"] + 6 for x in self.by["page"] + self.by["offer"])
         return loss["half_open"]
-
-    def may_change_ways(self, n: str, t: float) -> bool:
-        has_both = any(n in ends.split() and kind == "both" for ends, kind in self.by["setup"][0].get("links", {}).items())
-        return has_both and any(f["kind"] == "noudp" and f["s"] < t < f["e"] + 90 for f in self.faults)
 
     def couriers_of(self, m: Letter) -> set[str]:
         """Those that its sender may have used, and those to which they pass it."""
