@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from storm_record_rig import CHOICES, CODES, FINAL, FOREVER, INF, LOSSES, ROLE, word
+from storm_record_rig import CHOICES, CODES, FINAL, FOREVER, INF, LOSSES, ROLE, STRAY, word
 from storm_limits_rig import Limits
 from storm_services_rig import check_services, resolve_roles
 
@@ -296,7 +296,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
     for m, holders in carried.items():
         dry = drained[m.to, m.person if m.person in plan[m.to]["desks"] else "", ""]
         tested["CO1"] += m.arrived < INF and hit([m.src], ["shifts"], m.arrived, m.arrived)
-        for c, since in holders.items() if m.person not in ("guest", "ghost") else ():
+        for c, since in holders.items() if m.person not in ("guest", "ghost") and m.src != STRAY else ():
             for t in dry[bisect.bisect(dry, since + 32):bisect.bisect(dry, min(m.arrived - 7, m.cancel, m.soonest, m.settled))]:
                 tested["CO3"] += 1
                 if m.to in piece(int(t))[0][c]:

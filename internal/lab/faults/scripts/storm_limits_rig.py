@@ -62,7 +62,7 @@ class Limits:
     def explain(self, promise: str, m: Letter | str, t: float, letters: dict) -> str | None:
         is_ = lambda *kinds: promise.startswith(kinds)
         if is_("BU7 an ended"):
-            return "A bulletin that has just ended can come late"
+            return "A bulletin that has just been replaced can come out of order"
         if isinstance(m, str):
             return "The last copy" if is_(*UNDONE) and any(map(self.lost_friends, self.losses_at(m, 0, t))) and self.may_lack_copies(m, 0, t, t) else None
         start = min(x["s"] for x in m.tries)
