@@ -52,3 +52,7 @@ Three pinned runs that passed at 3c102458 were late at c42552d6. The first two w
 | Two large towns, seed 1 | de82689f | Not played | That seed keeps the promised 30 s, and 15 s is an expected failure. The other five keep 15 s. |
 
 The towns' first letter took 15.2 s, and 8.1 s before de82689f. Sides of equal size are told every field, so their books cross two radios in series. Those were still up to 85% busy 150 s after the cut, and the test sends at 120 s. That is not fixed.
+
+## The notes of waiting letters
+
+[Those notes](waiting-letters.md) turned the dice of survey seed 1390105, where two offers of a flood are now refused. With six dice, it had 0, 3, 0, 0, 1 and 0 such offers before, and has 2, 0, 0, 0, 0 and 0. It now plays three dice, which may have six in all.

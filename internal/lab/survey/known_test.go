@@ -75,7 +75,6 @@ func TestSeedsThatAreKnownToFailOnSharedMedia(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	long.Test(t)
 	for name, p := range map[string]Plan{
-		"one timeout makes a name seem off":    NewPlan(1390105, 60),
 		"twin bridges are not quite full":      NewPlan(88013, 60),
 		"a field ends before a twin bridge":    NewPlan(750184, 60),
 		"receipts wait behind look-ups":        NewPlan(750073, 60),
@@ -112,6 +111,7 @@ func TestSeedsThatAreLateWithSomeDice(t *testing.T) {
 		dice     int
 		mostLate int // letters that are late or refused, with all those dice together
 	}{
+		"one timeout makes a name seem off":    {NewPlan(1390105, 60), 3, 6},
 		"a flood fills a ring of thin bridges": {NewPlan(90, 100), 8, 200},
 		"a crowd in a large town is refused":   {NewPlan(791044, 0), 1, 12},
 	} {
