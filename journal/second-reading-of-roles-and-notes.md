@@ -30,6 +30,7 @@ Two costs were only read, and stay. A network that has halved for good says `cut
 | A carried letter that was outrun has its third friend off | Yes. That friend would now have a note, and the assertions are the same. |
 | A test holds a letter's age to the time that has passed, and not to 3 s | Yes. The bound is what the test has measured. |
 | A replaced bulletin may come late, by a sentence in the manual | **No.** That is a wrong order, and is now a known issue with a test. |
+| Survey seed 1390105 may have refusals | **No.** It had to pass wholly, though only by luck, as [its cause](bugs/ka37-refusals-and-old-seeds-traced.md) was never fixed. Its three dice were allowed six. They may now have the three that they had before the notes. |
 | The storm's record counts breaches under stated limits | **No,** by reading. One rule excused a role's early failure after that was fixed, and was removed. The rules go by the faults and read no disk, so each count is only what may have happened. |
 
 Five new or changed tests of commands, which use real time and random keys, passed 12 runs of 12 on a loaded machine.

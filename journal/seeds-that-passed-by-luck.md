@@ -55,4 +55,4 @@ The towns' first letter took 15.2 s, and 8.1 s before de82689f. Sides of equal s
 
 ## The notes of waiting letters
 
-[Those notes](waiting-letters.md) turned the dice of survey seed 1390105, where two offers of a flood are now refused. With six dice, it had 0, 3, 0, 0, 1 and 0 such offers before, and has 2, 0, 0, 0, 0 and 0. It now plays three dice, which may have six in all.
+[Those notes](waiting-letters.md) turned the dice of survey seed 1390105, where two offers of a flood are now refused. With six dice, it had 0, 3, 0, 0, 1 and 0 such offers before, and has 2, 0, 0, 0, 0 and 0. It now plays three dice, which may have three in all, as they had before.
