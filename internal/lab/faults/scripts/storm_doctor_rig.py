@@ -58,8 +58,8 @@ def feature_changes(events: list[dict]) -> dict:
         to = offers[0]["to"]
         if then == "no receipt":
             return ev.append(last | {"state": "pending", "final": False, "s": end + 200, "e": end + 200})
-        for k in ("page", "visit", "outcomes"):
-            drop(ev, k, lambda x: True, lambda r: r[0] == row[0])
+        for k in ("page", "visit", "outcomes", "export"):
+            drop(ev, k, lambda x: True, lambda r: row[0] in r)
         ev[:] = [x for x in ev if not (x["k"] == "state" and x["id"] == row[0] or x["k"] == "hook" and x["row"][0] == row[0])]
         ev.append(every(ev, "page", lambda x: (x["n"], x["who"], x["reader"], x["role"]) == (to, "", "", "main"))[-1] | {"rows": [], "s": end + 200, "e": end + 200, "number": 10**9})
         ev += [last | {"s": end + 300, "e": end + 300}] * bool(then) + [last | {"cancel": True, "state": "failed", "reason": "unconfirmed"}] * (then == "cancel")
