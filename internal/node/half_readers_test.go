@@ -276,6 +276,33 @@ func TestALetterThatHasLeftForADormantPersonBlocksNoOtherMail(t *testing.T) {
 	})
 }
 
+func TestANameThatPassesOnWhileHalfOpenGetsNoOlderMail(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := halfOpenTowns(t, seed)
+		add := func(tray mail.Tray) {
+			w.Do("clinic", func(n *node.Node, now time.Duration) {
+				n.People().Add(now, mail.Person{Name: "guest", Tray: tray}, func(error) {})
+			})
+			w.Run(5 * time.Second)
+		}
+		w.Kill("c3")
+		add(100)
+		w.each(w.Kill, "clinic", "c1", "c2") // only these have her row
+		offer := labelled("clinic", "for the first guest", 0)
+		offer.Person = "guest"
+		id := w.accept(offer).ID
+		w.Wipe("clinic")
+		w.each(w.Start, "clinic", "c3")
+		w.opensHalf("clinic")
+		w.Do("clinic", func(n *node.Node, now time.Duration) { n.People().RemoveAbsent(now, "guest", func(error) {}) })
+		w.Run(10 * time.Second)
+		add(101)
+		w.Run(resumption)
+		w.each(w.Start, "c1", "c2")
+		w.become(2*resumption, "expired", id)
+	})
+}
+
 func TestARestartBeforeTheLossHoldsUpNobodyThoughItsRecordIsDark(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := halfOpenTowns(t, seed)
