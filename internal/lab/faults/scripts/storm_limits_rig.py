@@ -64,7 +64,7 @@ class Limits:
         if is_("BU7 an ended"):
             return "A bulletin that has just been replaced can come out of order"
         if isinstance(m, str):
-            return "The last copy" if is_(*UNDONE) and any(map(self.lost_friends, self.losses_at(m, 0, t))) and self.may_lack_copies(m, 0, t, t) else None
+            return "The last copy" if is_(*UNDONE) and any(self.lost_friends(f) or not f.get("links", 1) for f in self.losses_at(m, 0, t)) and self.may_lack_copies(m, 0, t, t) else None
         start = min(x["s"] for x in m.tries)
         at_src, at_dst = self.losses_at(m.src, start, t), self.losses_at(m.to, start, t)
         words = {o[2] for o in m.seen}

@@ -799,8 +799,9 @@ class Town(Storm):
         while self.phase[0] < 2:
             for n in self.living():
                 status = n.status()
-                for name in {f["name"] for f in status.get("friends", [])} & {d.name for d in dead}:
-                    s, behind = now(), status["mail"].get("closed", {}).get("behind")
+                closed = status.get("mail", {}).get("closed", {})
+                for name in {f["name"] for f in status.get("friends", []) + closed.get("waiting_for", [])} & {d.name for d in dead}:
+                    s, behind = now(), closed.get("behind")
                     behind and n.call(f"/v1/friends/{name}/give-up", b"")
                     self.record("buried", n=n.name, friend=name, behind=behind, status=n.call(f"/v1/friends/{name}", method="DELETE")[0], s=s, e=now())
             time.sleep(1)
