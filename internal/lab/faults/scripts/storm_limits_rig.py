@@ -101,6 +101,9 @@ class Limits:
             return "Passed while half open"
         if is_(*STUCK, "RO3") and m.role and any(start < f["e"] for f in self.losses_at(m.src, start, t)):
             return "A letter to a role can wait out its deadline after its sender's lost disk"
+        if is_("B6/T4/T2", "RO3") and m.role and self.losses_at(m.src, 0, t) and any(
+                x.role and x.src == m.src and x.start <= m.start and x.settled > t and x.tries[0]["key"] and not x.tries[0].get("stamp") for x in letters.values()):
+            return "After the sender has lost its disk, a key with no stamp waits for every member"
         if is_(EARLY) and m.person == "guest" and any(x["n"] == m.to and x["did"] == "add" and x["s"] - 1.5 < m.end and m.start < x["e"] + 1.5 for x in self.by["tenancy"]):
             return "Unmeasured time"  # it was written just as her name passed on
         if is_(EARLY, "PE7 not told") and m.person and any(self.was_half_open(f) and self.one_had_left(m, f, letters) for f in at_dst):
