@@ -55,6 +55,9 @@ func TestAPhoneGetsBulletinsWhileItsNodeCatchesUp(t *testing.T) {
 	away.kill()
 	home.kill()
 	check(t, os.RemoveAll(filepath.Join(home.dir, folder.DataDir)))
+	// These are slow with no friend in reach. They must not use up the 10 s after which home opens half, and turns its restored tokens off.
+	office.do("send", "home", "need insulin")
+	office.do("send", "ana@home", "need insulin")
 	home.start()
 	home.says("catching_up", "waits for away")
 	address, _ := home.access()
@@ -77,8 +80,6 @@ func TestAPhoneGetsBulletinsWhileItsNodeCatchesUp(t *testing.T) {
 	}
 	office.do("bulletin", "leave the shore")
 	ring("leave the shore")
-	office.do("send", "home", "need insulin")
-	office.do("send", "ana@home", "need insulin")
 	away.start()
 	ring("need insulin")
 }
