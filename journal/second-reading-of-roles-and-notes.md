@@ -15,7 +15,8 @@ The model of floods could show neither of the last two: its sender knows whether
 
 These held: an image from before a role got its second member, and a half-open destination that restarts while it holds a sender back (7 s at most).
 
-Two costs were only read, and stay. A network that has halved for good says `cut_off` until a node has run for 30 days with no restart. A node with over four friends that its log lacks logs a new one only 10 minutes after its start. A restore in that time needs that friend's card. It loses no mail, as the catch-up does not read those rows.
+Three costs were only read, and stay. A person who is added while her node is half open now counts as her name's next holder. So her own older mail expires, if she was there before and only absent friends have her row.
+A network that has halved for good says `cut_off` until a node has run for 30 days with no restart. A node with over four friends that its log lacks logs a new one only 10 minutes after its start. A restore in that time needs that friend's card. It loses no mail, as the catch-up does not read those rows.
 
 ## Changed checks
 
@@ -30,6 +31,7 @@ Two costs were only read, and stay. A network that has halved for good says `cut
 | A carried letter that was outrun has its third friend off | Yes. That friend would now have a note, and the assertions are the same. |
 | A test holds a letter's age to the time that has passed, and not to 3 s | Yes. The bound is what the test has measured. |
 | A replaced bulletin may come late, by a sentence in the manual | **No.** That is a wrong order, and is now a known issue with a test. |
+| A phone's test offers its mail before the node starts | Yes. The mail still waits for the catch-up, and must ring after it. |
 | Survey seed 1390105 may have refusals | **No.** It had to pass wholly, though only by luck, as [its cause](bugs/ka37-refusals-and-old-seeds-traced.md) was never fixed. Its three dice were allowed six. They may now have the three that they had before the notes. |
 | The storm's record counts breaches under stated limits | **No,** by reading. One rule excused a role's early failure after that was fixed, and was removed. The rules go by the faults and read no disk, so each count is only what may have happened. |
 
