@@ -101,6 +101,11 @@ That a gate chose its friend across the radio for copies by mistake: it did so o
 **What the adverts are.** In 4,000 nodes whose 26 hamlets lose their fibres, a far node passed on a hamlet's new landmark once in haste. A landmark that the hamlet already had took it 3 to 10 such floods, about 6 on average.
 Its field is withdrawn, comes back by the radio, and is then mixed with stale levels of the lost way, which each new epoch lets in again. Telling those apart needs an epoch for each friend's offer. It was not built: 200 new landmarks in 30 s would still keep every link at its pace.
 
+## The third run
+
+**The question:** do the promises that are not about time still hold at full size, now that waiting letters leave notes at friends? And how much of the radios' 12% and of the late letters were beacons and slow polls?
+Beacons grow with the number of drowned clinics times the number of nodes, and starved processors can cause their own, which the simulator does not show. So it takes the same 1,000 cores and the same scenario. It was first played at 6,000 nodes in the simulator, and at 600 on one machine.
+
 ## What stands in the way
 
 - **Before any fault, sound machines are within twice the limit:** 1.6 times at both p50 and p99. In the weather they are at four times, and recoveries at more than ten.
