@@ -24,6 +24,8 @@ type Change struct {
 	// Heir says that mail is about to be freed because these rows have what it said. They are too many for one change with
 	// that. A friend that is full takes them, as it would otherwise take the freeing alone.
 	Heir bool
+	// Notice is for one tiny Local row that stands in for an Heir which had no room. Like the freeing, it needs none.
+	Notice bool
 	// Bulk is for one of thousands of changes that only put rows. They share batches, each of which takes more memory than a row.
 	Bulk bool
 }

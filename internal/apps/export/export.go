@@ -188,7 +188,7 @@ func (t *Table) cells(r *row) []string {
 	from, to := lists.AsText(r.with.Value()), lists.AsText(t.self)
 	switch r.kind {
 	case logbook.Gap:
-		return []string{date, doubt, directions[r.kind], "", "", "", "", "", "", "", "The disk was full, so some messages are missing from here on."}
+		return []string{date, doubt, directions[r.kind], "", "", "", "", "", "", "", "The disk was full, so some messages may be missing from here on."}
 	case logbook.Sent:
 		from, to = to, from
 	}

@@ -19,7 +19,7 @@ type Kind uint8
 const (
 	Received Kind = iota
 	Sent
-	Gap // some lines were left out about then, for lack of room
+	Gap // some lines may have been left out from then on, for lack of room
 )
 
 // An Outcome is how a sent message stands. A higher one can follow a lower, and the last three are final.

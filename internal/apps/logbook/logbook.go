@@ -50,6 +50,8 @@ type Logbooks struct {
 	lines   int           // that wait
 	due     time.Duration // when they are written even by themselves
 	retryAt time.Duration // and before which they are not
+	// gaps name the row that a tray has on disk while its lines wait for room. A restart loses those lines, and leaves that row.
+	gaps map[mail.Tray]string
 
 	people   []mail.Person // as of peopleAt, since one event can settle many letters
 	peopleAt time.Duration
@@ -125,9 +127,13 @@ func (l *Logbooks) add(now time.Duration, tray mail.Tray, line Line) {
 	case len(lines) > 0 && lines[len(lines)-1].Kind == Gap:
 		return
 	default:
-		line = Line{Kind: Gap, With: string(l.self), Date: line.Date, DateIs: line.DateIs}
+		line = l.gapAt(line)
 	}
 	l.waiting[tray], l.lines, l.due = append(lines, line), l.lines+1, min(l.due, now+patience)
+}
+
+func (l *Logbooks) gapAt(line Line) Line {
+	return Line{Kind: Gap, With: string(l.self), Date: line.Date, DateIs: line.DateIs}
 }
 
 // Stopping has the lines that wait written before an orderly stop.
@@ -152,13 +158,37 @@ func (l *Logbooks) write(now time.Duration, tables *state.Store) {
 			some := lines[:min(len(lines), linesInRow)]
 			if !l.writeRow(now, tray, some) {
 				l.retryAt = now + retryPause
+				l.writeGaps(now)
 				return
 			}
 			lines, l.lines = lines[len(some):], l.lines-len(some)
 		}
 		delete(l.waiting, tray)
+		if name := l.gaps[tray]; name != "" && tables.Jot(now, state.Change{Drop: []state.Key{keyOf(tray, name)}}) == nil {
+			delete(l.gaps, tray)
+		}
 	}
 	l.due, l.retryAt = wire.Never, 0
+}
+
+// writeGaps gives one to each tray whose lines wait, unless its person has been removed.
+func (l *Logbooks) writeGaps(now time.Duration) {
+	for _, tray := range slices.Sorted(maps.Keys(l.waiting)) {
+		if l.gaps[tray] != "" || tray.Personal() && l.tables.HidesOwner(tray, state.Beginning) {
+			continue
+		}
+		name := l.nextName()
+		put := state.Put{Key: keyOf(tray, name), Value: encode(l.self, []Line{l.gapAt(l.waiting[tray][0])})}
+		if l.tables.Jot(now, state.Change{Put: []state.Put{put}, Heir: true, Notice: true}) == nil {
+			l.gaps[tray] = name
+		}
+	}
+}
+
+// nextName is the term and the place of the log's head, so that the rows are in the order of the log.
+func (l *Logbooks) nextName() string {
+	head := l.tables.Head().Entry()
+	return string(head[:8]) + string(head[11:16])
 }
 
 // follow makes the index again if the log has opened anew.
@@ -166,7 +196,7 @@ func (l *Logbooks) follow(tables *state.Store) {
 	if tables == l.tables {
 		return
 	}
-	l.tables, l.books, l.cost = tables, map[mail.Tray]*book{}, 0
+	l.tables, l.books, l.gaps, l.cost = tables, map[mail.Tray]*book{}, map[mail.Tray]string{}, 0
 	for _, tray := range tables.Owners(state.Logbook) {
 		b := l.book(tray)
 		for info := range tables.List(keyOf(tray, "")) {
@@ -225,9 +255,7 @@ func (l *Logbooks) writeRow(now time.Duration, tray mail.Tray, lines []Line) boo
 	if len(merged) < mostSmall || slices.ContainsFunc(merged, func(r row) bool { return r.size >= smallRow }) {
 		merged = nil
 	}
-	head := l.tables.Head().Entry()
-	name := string(head[:8]) + string(head[11:16]) // its term and its place, so that the rows are in the order of the log
-	value := encode(l.self, append(l.read(nil, tray, merged), lines...))
+	name, value := l.nextName(), encode(l.self, append(l.read(nil, tray, merged), lines...))
 	c := state.Change{Put: []state.Put{{Key: keyOf(tray, name), Value: value}}, Heir: true}
 	for _, r := range merged {
 		c.Drop = append(c.Drop, keyOf(tray, r.name))
@@ -278,8 +306,9 @@ func (l *Logbooks) Read(now time.Duration, tray mail.Tray, from string) (lines [
 			return nil, "", err
 		} else if len(lines) >= enough {
 			return lines, got.Name, nil
+		} else if got.Name != l.gaps[tray] {
+			lines = decode(lines, l.self, got.Value)
 		}
-		lines = decode(lines, l.self, got.Value)
 	}
 	return append(lines, l.waiting[tray]...), "", nil
 }
