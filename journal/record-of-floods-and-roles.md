@@ -41,12 +41,30 @@ The last, 7106 at 2010edf1, held in four. Two failed because the rig's owners di
 | A person who is added at a half-open node may see no mail until it is whole. | A known issue. Her row does not show whether she was added or renewed, and only the first has no earlier mail. |
 | A bulletin that had just been replaced came after a later one. | A known issue. |
 | A half-open node waits for a friend that a withdrawal has shut out. | Its status names the remedy, and the manual now says so. |
-| An export lacked 19 rows, with no `gap`, after its node restarted on a full disk. | **Open, and not reduced.** Lines wait in memory for room, and so does the gap. |
+| An export lacked 19 rows, with no `gap`, after its node restarted on a full disk. | Fixed. Lines waited in memory for room, and so did the gap. Now a `gap` row is written first, and dropped once they are. Like an acknowledgement it needs no room: within the share of small records, it was refused once 30% of the reserve had gone. The fix was tested in the simulator only. |
 | One letter for nobody expired without `no_such_person`. Its destination had lost power, and then had a full disk. | **Open, and not traced.** |
 
 ## What the judge lets pass
 
-`storm_limits_rig.py` counts a breach under a limit's name if the faults that the limit takes were there. It reads no disk, so it cannot tell whether a letter's two copies really were on the two friends that drowned. Most rules were written after a record had shown the case, and no second reader has checked them.
+`storm_limits_rig.py` counts a breach under a limit's name if the faults that the limit takes were there. It reads no disk, so it cannot tell whether a letter's two copies really were on the two friends that drowned. Most rules were written after a record had shown the case.
+
+A second model read them against the manual, and narrowed those that let more pass than it names:
+
+| The rule let pass | Now |
+|---|---|
+| Another person's sent message in the conversations, which shared a breach's name with a wrong label | It has a name of its own, and no excuse. Nor has P11, which matched the prefix `P1`. |
+| A guest's letter that was shown to someone else, or hidden from one who was added before the loss | Neither passes. |
+| A removed person's return, after any loss with one lost friend | It never passes. |
+| A delivered letter that was never read, if the destination's friends had merely been out of reach | A friend must have been lost too, unless it is mail to the node itself. |
+| `delivered` and `expired` for one letter, beside `unknown` | It no longer passes for that reason. |
+| An `unknown`, a reused key or a repeat's new place, because of a loss that came only later | The loss must come first. |
+| A lost copy at a friend that was gone before the write, or a lone write though the node was `covered` since | Neither counts. |
+| `unknown` after a loss with no link up, or at the stray home before the withdrawal | Neither passes. |
+| A role's waiting letter with no later mail, a dormant person's within 10 s, a late bulletin with one friend | Each needs what its known issue names. |
+
+The 14 records that were kept have the same verdicts and counts as before, so these rules hid nothing in them. `--doctor` was not run again.
+One rule cited "Unmeasured time" with no wrong clock. What it lets pass is in `people.md`, so it was renamed.
+Still wide: the judge does not ask whether a node that is gone for good had shown its delivered mail, or whether an undone acknowledgement had said `copies: 1`. A node's lost reader or muting passes after any loss with a lost friend.
 
 It also lets these pass, which the manual does not mention:
 

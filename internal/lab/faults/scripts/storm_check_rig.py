@@ -25,13 +25,14 @@ class Letter:
         self.couriers = self.unasked = False
         self.for_nobody = INF  # when its sender was first told that there is no such person
 
-    def sum_up(self, may_go_anew: Callable[[dict], bool]) -> None:
+    def sum_up(self, may_go_anew: Callable[[dict, float], bool]) -> None:
         """It was taken between `start` and `end`, by one of `maybe`. `end` is infinite if no answer said so.
         After its sender's lost disk, a repeat may have taken a new place."""
         self.who, self.person = self.tries[0].get("who", ""), self.tries[0].get("person", "")
         self.role = self.tries[0].get("role")
         self.writer = "guest" if self.who.startswith("guest") else self.who
-        self.ok = min((t for t in self.tries if t["status"] == 202), key=lambda t: (may_go_anew(t), t["e"] * (-1 if may_go_anew(t) else 1)), default=None)
+        accepted = sorted((t for t in self.tries if t["status"] == 202), key=lambda t: t["e"])
+        self.ok = next((t for t in accepted if t is accepted[-1] or not may_go_anew(t, accepted[-1]["e"])), None)
         self.end = self.ok["e"] if self.ok else INF
         self.maybe = [t for t in self.tries if t["status"] in (0, 202, 500) and t["s"] <= self.end]
         self.start = min((t["s"] for t in self.maybe), default=INF)
@@ -201,7 +202,7 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
     last_words = {by_id[x["id"]]: [x] for x in by["state"] if x["final"] and x["status"] == 200 and x["reason"] != "unknown"}
     for m in letters.values():
         where = {who: e for id in m.ids for who, e in boxes.get(id, {}).items()}
-        m.arrived = min([m.delivered, *where.values(), *m.reads[:1]])
+        m.arrived, m.shown_to = min([m.delivered, *where.values(), *m.reads[:1]]), set(where)
         if len(where) > 1:
             flag("B2/PE8 one message in two inboxes", m, str(sorted(where)), max(where.values()))
         if where and any(o[2] == "expired" for o in m.seen):
@@ -237,7 +238,9 @@ def check_features(by: dict, letters: dict, by_id: dict, flag: Callable, tested:
                 states |= {id: state} if kind in ("sent", "outcome") and state else {}
                 if m and kind == "received" and (who not in boxes[id] and settled and n not in gone or other != (m.writer + "@") * bool(m.writer) + m.src or body != [m.tag, m.sum]):
                     flag("P4/PE2 a wrong entry in the conversations", m, f"{who!r} {other}", x["e"])
-                if m and kind in ("sent", "outcome") and (m.who != who or state in FINAL and {o[2] for o in m.seen if o[2] in FINAL} - {state}):
+                if m and kind in ("sent", "outcome") and m.who != who:
+                    flag("P4/PE2 another's sent message in the conversations", m, repr(who), x["e"])
+                elif m and kind in ("sent", "outcome") and state in FINAL and {o[2] for o in m.seen if o[2] in FINAL} - {state}:
                     flag("P1 a wrong label in the conversations", m, f"{who!r} {state} at {x['e'] - t0:.2f}", x["e"])
         for id, e in got[n, who, ""].items() if settled and n not in gone else ():
             if id not in received and not hit([n], LOSSES + DISK, e - 90, e + 30) and not any(x["full"] or not x["kept"] and abs(x["s"] - e) < 10 for x in xs):
