@@ -15,7 +15,7 @@ import (
 	"harborline.example/voltmesh/internal/long"
 )
 
-// inBrief gives each row's direction, ends, state, reason and text, and what is wrong with its date.
+// inBrief gives each row's direction, ends, state, reason, text and member, and what is wrong with its date.
 func inBrief(t *testing.T, table string) (brief []string) {
 	rows, err := csv.NewReader(strings.NewReader(table)).ReadAll()
 	check(t, err)
@@ -23,7 +23,7 @@ func inBrief(t *testing.T, table string) (brief []string) {
 		if at, _ := time.Parse(time.RFC3339, r[0]); r[1] != "unknown" {
 			r[1] = either(time.Since(at).Abs() < 5*time.Minute, "", "misdated")
 		}
-		brief = append(brief, strings.Join(strings.Fields(strings.Join([]string{r[2], r[3], r[4], r[7], r[8], r[10], r[1]}, " ")), " "))
+		brief = append(brief, strings.Join(strings.Fields(strings.Join([]string{r[2], r[3], r[4], r[7], r[8], r[10], r[11], r[1]}, " ")), " "))
 	}
 	slices.Sort(brief)
 	return brief
@@ -109,6 +109,19 @@ func TestALetterThatSettlesAfterARestartStaysInItsWritersLog(t *testing.T) {
 	clinic.do("cancel", hers, "--wait", "--person", "ana")
 	clinic.expectLog("", "sent node-0 node-2 failed expired", "sent node-0 bo@node-0 delivered")
 	clinic.expectLog("--person ana", "sent ana@node-0 node-2 failed expired")
+}
+
+func TestTheLogSaysWhichMemberGotALetterToARole(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	home, clinic := enroll(authority, "home"), enroll(authority, "clinic")
+	befriend(home, clinic)
+	clinic.start()
+	home.start()
+	home.do("announce", authority.do("network", "role", "duty-nurse", "clinic"))
+	home.do("send", "duty-nurse", "to the role", "--wait")
+	home.do("send", "clinic", "to its member", "--wait")
+	home.expectLog("", "sent home duty-nurse delivered clinic", "sent home clinic delivered")
 }
 
 func TestASmallNodesLogKeepsItsNewestLines(t *testing.T) {

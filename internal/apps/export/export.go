@@ -47,6 +47,7 @@ type key struct {
 type row struct {
 	id, text string
 	with     unique.Handle[string]
+	servedBy unique.Handle[string] // zero unless it was to a role
 	date     int64
 	place    uint64 // in the log, which orders those of one second
 	delayS   int32  // or -1
@@ -67,6 +68,13 @@ const (
 	erased
 )
 
+// settle takes one source's word on how it stands.
+func (r *row) settle(outcome logbook.Outcome, servedBy string) {
+	if r.outcome = max(r.outcome, outcome); outcome == logbook.Delivered && servedBy != "" {
+		r.servedBy = unique.Make(servedBy)
+	}
+}
+
 // Add enters a line, or adds to what is known of its message. The text may be empty.
 func (t *Table) Add(l *logbook.Line, text string, isErased bool) {
 	r := t.byID[key{l.ID, l.Kind}]
@@ -78,7 +86,7 @@ func (t *Table) Add(l *logbook.Line, text string, isErased bool) {
 		r.sight = shown
 	}
 	if r.sight != unsettled {
-		r.outcome = max(r.outcome, l.Outcome)
+		r.settle(l.Outcome, string(l.ServedBy))
 	}
 	if l.Date != 0 && (r.date == 0 || l.DateIs <= r.dateIs) {
 		r.date, r.dateIs = l.Date, l.DateIs
@@ -114,7 +122,7 @@ func (t *Table) AddEntry(e *client.Entry) {
 		t.Add(&l, TextOf(e.Body, e.Type), false)
 	case client.EntryOutcome:
 		if r := t.byID[key{e.ID, logbook.Sent}]; r != nil {
-			r.outcome = max(r.outcome, logbook.OutcomeOf(mail.State(e.State), mail.Reason(e.Reason)))
+			r.settle(logbook.OutcomeOf(mail.State(e.State), mail.Reason(e.Reason)), e.ServedBy)
 		}
 	}
 }
@@ -123,9 +131,10 @@ func (t *Table) AddEntry(e *client.Entry) {
 func (t *Table) AddOutcome(o *mail.Outcome, mayBeErased func() bool) {
 	outcome := logbook.OutcomeOf(o.State, o.Reason)
 	if r := t.byID[key{o.ID, logbook.Sent}]; r != nil {
-		r.outcome = max(r.outcome, outcome)
+		r.settle(outcome, string(o.ServedBy))
 	} else if !mayBeErased() {
-		r = &row{id: o.ID, with: unique.Make(string(o.To)), kind: logbook.Sent, outcome: outcome, sight: bare, delayS: -1}
+		r = &row{id: o.ID, with: unique.Make(string(o.To)), kind: logbook.Sent, sight: bare, delayS: -1}
+		r.settle(outcome, string(o.ServedBy))
 		if t.byID[key{o.ID, logbook.Sent}], t.undated = r, append(t.undated, r); len(t.undated) > t.MostUndated {
 			delete(t.byID, key{t.undated[0].id, logbook.Sent})
 			t.undated[0], t.undated = nil, t.undated[1:]
@@ -164,7 +173,7 @@ func (t *Table) Write(w io.Writer, withSent bool) error {
 	t.byID, t.undated, t.rows = nil, nil, append(t.undated, t.rows...)
 	sorts.Stable(t.rows, func(a, b *row) int { return cmp.Or(cmp.Compare(a.date, b.date), cmp.Compare(a.place, b.place)) })
 	table := csv.NewWriter(w)
-	table.Write([]string{"date", "date_is", "direction", "from", "to", "id", "urgent", "state", "reason", "delay_s", "text"}) // it keeps its first error
+	table.Write([]string{"date", "date_is", "direction", "from", "to", "id", "urgent", "state", "reason", "delay_s", "text", "served_by"}) // it keeps its first error
 	for _, r := range t.rows {
 		if r.sight != erased && (withSent || r.kind != logbook.Sent) && table.Write(t.cells(r)) != nil {
 			break
@@ -175,7 +184,7 @@ func (t *Table) Write(w io.Writer, withSent bool) error {
 }
 
 func (t *Table) cells(r *row) []string {
-	date, doubt, delay, urgent := "", "unknown", "", ""
+	date, doubt, delay, urgent, servedBy := "", "unknown", "", "", ""
 	if r.sight != bare {
 		urgent = strconv.FormatBool(r.urgent)
 	}
@@ -185,14 +194,17 @@ func (t *Table) cells(r *row) []string {
 	if r.delayS >= 0 && r.outcome > logbook.Unconfirmed {
 		delay = strconv.Itoa(int(r.delayS))
 	}
+	if r.servedBy != (unique.Handle[string]{}) {
+		servedBy = lists.AsText(r.servedBy.Value())
+	}
 	from, to := lists.AsText(r.with.Value()), lists.AsText(t.self)
 	switch r.kind {
 	case logbook.Gap:
-		return []string{date, doubt, directions[r.kind], "", "", "", "", "", "", "", "The disk was full, so some messages may be missing from here on."}
+		return []string{date, doubt, directions[r.kind], "", "", "", "", "", "", "", "The disk was full, so some messages may be missing from here on.", ""}
 	case logbook.Sent:
 		from, to = to, from
 	}
-	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), urgent, outcomes[r.outcome][0], outcomes[r.outcome][1], delay, asText(r.text)}
+	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), urgent, outcomes[r.outcome][0], outcomes[r.outcome][1], delay, asText(r.text), servedBy}
 }
 
 // asText also keeps a spreadsheet from making a number or a date of a text, such as a telephone number.

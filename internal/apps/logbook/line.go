@@ -52,8 +52,10 @@ func OutcomeOf(state mail.State, reason mail.Reason) Outcome {
 // A Line is all that is kept of one message.
 type Line struct {
 	ID   string
-	With string    // the other node, or PERSON@NODE
-	Born mark.Mark // where the log took the message, by which an erasure of its conversation covers it or not
+	With string // the other node, or PERSON@NODE
+	// ServedBy is the member that got a delivered letter to a role.
+	ServedBy identity.Name
+	Born     mark.Mark // where the log took the message, by which an erasure of its conversation covers it or not
 	// Date is when this node accepted or received it, in Unix seconds, or 0 if the clock had no plausible date.
 	Date    int64
 	DelayS  uint32 // until its outcome, or since its sender accepted it
@@ -81,10 +83,14 @@ func OfMessage(m *mail.Message, wall time.Time) Line {
 
 // OfLetter is like OfMessage, for the outbox.
 func OfLetter(w *mail.Waiting, wall time.Time) Line {
-	return Line{
+	l := Line{
 		Kind: Sent, ID: w.ID, With: mail.Address(w.Person, w.To), Born: mark.OfEntry(w.Number), Urgent: w.Urgent, Outcome: OutcomeOf(w.State, w.Reason),
 		Date: DateOf(wall.Add(-w.Age)), DateIs: w.AgeIs, DelayS: uint32(max(0, w.Age.Seconds())),
 	}
+	if l.Outcome == Delivered {
+		l.ServedBy = w.ServedBy
+	}
+	return l
 }
 
 // The forms of an id. Most are made of their sender's name, and a tag or a number.
@@ -94,6 +100,9 @@ const (
 	numberedID
 	idForms
 )
+
+// hasMember comes with a name, before the form of the id. So other lines pay nothing for it.
+const hasMember byte = 0x80
 
 // A codec has each line of a row say only how it differs from the one before.
 type codec struct {
@@ -125,6 +134,9 @@ func (c *codec) append(b []byte, l *Line) []byte {
 	} else {
 		b = wire.AppendBytes(b, l.With)
 	}
+	if l.ServedBy != "" {
+		b = wire.AppendBytes(append(b, hasMember), string(l.ServedBy))
+	}
 	c.last = *l
 	switch number, tag, ok := letter.ParseID(c.sender(l), l.ID); {
 	case !ok || number.Place >= mark.MaxPlace:
@@ -145,8 +157,13 @@ func (c *codec) read(r *wire.Reader) (l Line) {
 	if l.With = string(r.Bytes(r.Len())); l.With == "" {
 		l.With = c.last.With
 	}
+	form := r.Byte()
+	if form == hasMember {
+		l.ServedBy = identity.Name(r.Bytes(r.Len()))
+		form = r.Byte()
+	}
 	var tag letter.Tag
-	switch form := r.Byte(); {
+	switch {
 	case form >= idForms, l.Kind > Gap, l.Outcome > Delivered, l.DateIs > wire.Estimated:
 		r.Fail()
 	case form == spelledID:

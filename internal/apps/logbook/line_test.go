@@ -15,6 +15,7 @@ var someLines = []Line{
 	{Kind: Sent, ID: "home.00112233445566778899aabbccddeeff", With: "clinic", Date: 2e9 - 5, DateIs: wire.AtLeast, Urgent: true, Outcome: Delivered},
 	{ID: "clinic.77.5.900", With: "ana@clinic", Outcome: Delivered},
 	{ID: "an id of no known form", With: "clinic", DateIs: wire.Estimated},
+	{Kind: Sent, ID: "home.6ad1f0.3.14", With: "duty-nurse", ServedBy: "clinic", Outcome: Delivered},
 	{Kind: Gap, With: "home"},
 }
 

@@ -610,9 +610,12 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
             if m := by_id.get(id):
                 m.seen.append((x["s"], x["e"], w, "outbox"))
     for x in by["export"]:
-        for _, _, direction, _, _, id, _, state, reason, *_ in x["rows"]:
+        for _, _, direction, _, _, id, _, state, reason, _, _, *served_by in x["rows"]:  # older records lack that column
             if direction == "sent" and (m := by_id.get(id)):
                 m.seen.append((x["s"], x["e"], reason or state, "export"))
+                if served_by and m.reads and served_by[0] != (m.to if m.role and state == "delivered" else ""):
+                    flag("RO2 the export's served_by is wrong", m, served_by[0], x["e"])
+    by["export"] = [x | {"rows": [row[:11] for row in x["rows"]]} for x in by["export"]]  # the other columns are left to check_services
     for x in by["state"] + by["outcomes"] + by["talk"]:
         for m in filter(None, map(by_id.get, x["for_nobody"])):
             m.for_nobody = min(m.for_nobody, x["e"])
