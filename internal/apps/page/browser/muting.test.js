@@ -55,8 +55,9 @@ test("the log has each message, muted or not", async () => {
   const [file] = await Promise.all([clinic.waitForEvent("download"), clinic.getByRole("button", { name: "Save the log" }).click()]);
   const rows = (await readFile(await file.path(), "utf8")).trimEnd().split("\n");
   assert.match(rows[0] ?? "", /^\uFEFFdate,/);
+  const text = (rows[0] ?? "").split(",").indexOf("text");
   assert.deepEqual(
-    rows.slice(1).map((row) => row.split(",").at(-1)),
+    rows.slice(1).map((row) => row.split(",")[text]),
     ["first", "a", "b", "c", "chest pain"],
   );
   await inspect(clinic, "log");
