@@ -40,11 +40,24 @@ Those runs give a commit 5 ms, and work no time. On cheap flash or busy processo
 - **On a full channel of unknown rate, notes made mail late.** Letters wait there, and each note went to eight friends over the same channel. Survey seed 830027 had late mail with 16 of 16 dice, against 5 before. I nearly took that for luck, as my first "dice" had drawn other networks. Such a link now gets no notes while its round trip is over 200 ms, and 5 of 8 dice are late where 4 were.
 - **A held letter's cancel must wait too.** The model showed its refusal passing the old letter. The code had that rule already.
 
+## On short processors
+
+In [a hurricane of 40,000 real processes](where-the-time-goes.md#the-third-run), a message took 19.6 commits where it had taken 15.9. On a starved machine every letter takes a second, and each then cost a sync at every friend.
+The wait for a note, and the gap between rounds, now grow by five times the slowness that the links measure. That is 31 s at most, except beside a busy radio channel.
+
+| A hurricane of 1,000, `--nodes-per-core 120 --strain 4.5`, two seeds | Commits a message | Within 2 s, % | Median, ms | Slowest resume, s |
+|---|---|---|---|---|
+| No notes | 15.2, 15.3 | 91.1, 91.7 | 381, 372 | 11.8, 13.0 |
+| After 1 s | 21.2, 21.4 | 86.7, 87.3 | 479, 478 | 16.7, 13.5 |
+| **Later as processors get shorter** | 16.9, 16.9 | 90.5, 91.8 | 423, 377 | 11.3, 12.1 |
+
+Where half the disks stall (`--sync-ms 20 --stall-share 0.5`), the notes still take a message from 15.0 commits to 18.6. p99 between the other nodes is 492 ms with them, and 493 without.
+
 ## What is left
 
 A letter is still passed if it had no note at the friends in reach:
 
-- It was accepted in the last second, and was alone in waiting for its name. On real processes, three letters that are sent in a row just before the kill all arrive. The second one's note does that.
+- It was accepted in the last second, or longer on short processors, and was alone in waiting for its name. On real processes, three letters that are sent in a row just before the kill all arrive. The second one's note does that.
 - Those friends are on thin, shared or queued links, whose airtime the mail needs.
 - It was in a burst. Each second has room for 64 notes, four for each name, and the latest letters get those.
 

@@ -106,6 +106,18 @@ Its field is withdrawn, comes back by the radio, and is then mixed with stale le
 **The question:** do the promises that are not about time still hold at full size, now that waiting letters leave notes at friends? And how much of the radios' 12% and of the late letters were beacons and slow polls?
 Beacons grow with the number of drowned clinics times the number of nodes, and starved processors can cause their own, which the simulator does not show. So it takes the same 1,000 cores and the same scenario. It was first played at 6,000 nodes in the simulator, and at 600 on one machine.
 
+48ef9f97, on yet other machines, 152 core-hours. **It was the worst of the three:** 13,084 letters were late or refused too long, 1,374 outcomes were late, and 2,095 offers were refused. None was doubled, reordered or misdelivered.
+The judge calls 15 letters lost, as they were still pending past their deadlines. The five that it shows were all sent from two machines whose commits took 8 and 11 s on average, and whose hosts took half of their cores.
+
+Ten machines had commits of over 0.3 s, against three in the second run. Of the mainland's letters between nodes that were never killed, offered outside the split, 4,906 took over 30 s. 4,872 of those had an end on one of the ten.
+Between sound machines the median was 188 ms, and p99 4.2 s. Control took 10.2% of the radios.
+
+**Part of that was the product's.** A message took 19.6 commits, and had taken 15.9. [The notes of waiting letters](waiting-letters.md#on-short-processors) went to every friend once a letter had taken a second, so a slow machine gave itself more to do. The simulator then showed the same, and it is fixed.
+
+## The fourth run
+
+**The question:** with those notes held back, do slow machines still drag their towns down, and does any letter stay pending? Only real hosts starve in that way, so it is the same run once more.
+
 ## What stands in the way
 
 - **Before any fault, sound machines are within twice the limit:** 1.6 times at both p50 and p99. In the weather they are at four times, and recoveries at more than ten.

@@ -42,12 +42,16 @@ func starvedHurricanes(t *testing.T, look func(*testing.T, *report.Report)) {
 func TestAHurricaneOnStarvedProcessorsBreaksNoPromiseAndEndsCalm(t *testing.T) {
 	long.Test(t)
 	const starved, calmWithin = 0.85, 0.1
+	const mostCommits = 20 // a message takes 15 in a calm, and 22 here if each slow one is noted at every friend
 	starvedHurricanes(t, func(t *testing.T, r *report.Report) {
 		if !r.Passed() {
 			t.Errorf("violations %+v", r.Violations)
 		}
 		if before, worst, after := *r.LoadFirst20s, *r.LoadWorst20s, *r.LoadAfterFaults; worst < starved || after > before+calmWithin {
 			t.Errorf("the load was %.2f before the faults, %.2f at worst and %.2f after them", before, worst, after)
+		}
+		if *r.CommitsPerMessage > mostCommits {
+			t.Errorf("a message took %.1f commits", *r.CommitsPerMessage)
 		}
 	})
 }

@@ -20,6 +20,9 @@ const kindWaiting = batch.WaitingKind
 const (
 	// A letter waits this long for its note, and rounds of notes are at least this far apart.
 	noteAfter = time.Second
+	// When processors are short, every letter takes that long, and a sync at each friend would make them shorter still.
+	// So both waits grow by this many times the slowness.
+	notePerSlowness = 5
 	// One pending letter is enough to hold up a name, so a round has only the latest few.
 	notesForAName = 4
 	notesInARound = 64
@@ -72,8 +75,9 @@ func (h *herald) advance(now time.Duration) (next time.Duration) {
 		h.news, h.hurried = nil, false
 		return wire.Never
 	}
+	wait := noteAfter + notePerSlowness*h.o.Office.Slowness(now)
 	if next = h.restsTo; !h.hurried {
-		next = max(next, h.news[0].since+noteAfter)
+		next = max(next, h.news[0].since+wait)
 	}
 	if now < next {
 		return next
@@ -84,7 +88,7 @@ func (h *herald) advance(now time.Duration) (next time.Duration) {
 		notes, rest = h.round()
 		h.log.AppendForAll(now, notes)
 	}
-	if h.news, h.hurried, h.restsTo = rest, false, now+noteAfter; len(rest) > 0 {
+	if h.news, h.hurried, h.restsTo = rest, false, now+wait; len(rest) > 0 {
 		return h.restsTo
 	}
 	return wire.Never
