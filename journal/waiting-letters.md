@@ -43,13 +43,16 @@ Those runs give a commit 5 ms, and work no time. On cheap flash or busy processo
 ## On short processors
 
 In [a hurricane of 40,000 real processes](where-the-time-goes.md#the-third-run), a message took 19.6 commits where it had taken 15.9. On a starved machine every letter takes a second, and each then cost a sync at every friend.
-The wait for a note, and the gap between rounds, now grow by five times the slowness that the links measure. That is 31 s at most, except beside a busy radio channel.
+The wait for a note, and the gap between rounds, now grow by five times the slowness that the links measure, once that is over 0.2 s. That is 31 s at most, except beside a busy radio channel.
 
 | A hurricane of 1,000, `--nodes-per-core 120 --strain 4.5`, two seeds | Commits a message | Within 2 s, % | Median, ms | Slowest resume, s |
 |---|---|---|---|---|
 | No notes | 15.2, 15.3 | 91.1, 91.7 | 381, 372 | 11.8, 13.0 |
 | After 1 s | 21.2, 21.4 | 86.7, 87.3 | 479, 478 | 16.7, 13.5 |
-| **Later as processors get shorter** | 16.9, 16.9 | 90.5, 91.8 | 423, 377 | 11.3, 12.1 |
+| Later by any slowness | 16.9, 16.9 | 90.5, 91.8 | 423, 377 | 11.3, 12.1 |
+| **Later from 0.2 s of it** | 17.0, 17.0 | 90.2, 91.5 | 404, 405 | 12.0, 11.3 |
+
+With no threshold, a few milliseconds of slowness moved the notes on idle processors too. That gained nothing, and survey seeds 830027 and 43032 then had late mail. Both are near their limits, and that was not traced further.
 
 Where half the disks stall (`--sync-ms 20 --stall-share 0.5`), the notes still take a message from 15.0 commits to 18.6. p99 between the other nodes is 492 ms with them, and 493 without.
 

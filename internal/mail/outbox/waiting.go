@@ -21,7 +21,7 @@ const (
 	// A letter waits this long for its note, and rounds of notes are at least this far apart.
 	noteAfter = time.Second
 	// When processors are short, every letter takes that long, and a sync at each friend would make them shorter still.
-	// So both waits grow by this many times the slowness.
+	// So both waits then grow by this many times the slowness.
 	notePerSlowness = 5
 	// One pending letter is enough to hold up a name, so a round has only the latest few.
 	notesForAName = 4
@@ -75,7 +75,10 @@ func (h *herald) advance(now time.Duration) (next time.Duration) {
 		h.news, h.hurried = nil, false
 		return wire.Never
 	}
-	wait := noteAfter + notePerSlowness*h.o.Office.Slowness(now)
+	wait := noteAfter
+	if office := h.o.Office; office.Busy(now) {
+		wait += notePerSlowness * office.Slowness(now)
+	}
 	if next = h.restsTo; !h.hurried {
 		next = max(next, h.news[0].since+wait)
 	}
