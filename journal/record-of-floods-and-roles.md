@@ -76,3 +76,8 @@ It also lets these pass, which the manual does not mention:
 `--doctor` falsified a record in 109 ways, and the judge caught 103. It caught the other six on other records, three of them once the falsification was mended.
 
 **Not checked:** images, radios, earlier releases, a replaced `api.token`, ntfy and email, a browser, and towns of over 11 nodes.
+
+## The repeat
+
+After the last fixes, and with the narrowed judge, the suite was played once on 03fd2672 with a new seed, 7107. All ten towns held as first judged, with 44,430 accepted messages and 315 faults.
+It counted 103 cases of "Lost history", three of "The last copy", one of "Passed while half open", and five of two known issues of people at a half-open node.

@@ -44,3 +44,15 @@ The 428 scripts of the earlier rounds were played once on 9332d905, 20 at a time
 | `waiting_for: history`, and a closed node in one calm | That checker was older than the word, and the last upgrade fell in the calm. |
 
 - **Programs.** The short tests of 0c78beb7's `cmd/voltmesh` ran against the new program: 139 passed, and 18 failed: on the store's files, on changes that the changelog or the known issues list, and one because a conversation now lists each outcome just after its message. The long ones were not run. Either version's commands work with the other's node. The Go client had lost one name, `ForUpgrade`, which is back.
+
+## The repeat
+
+All 428 scripts were played again on 03fd2672, 48 at a time. 402 held, and six more once `ntfy` was on the path. Nineteen of the other twenty are in the tables above.
+
+The last was `shared_radio_channel`, where five nodes share 5.5 kbit/s. It then failed 6 of 6 times, and as often on 9332d905, with 2 to 7 of its 16 texts on time. Version 0.6 held 6 of 6 times.
+**It is a regression, and it is open.** The script offers its first texts once all five nodes say `settled`. They now all do so for a moment at about 25 s, just as each has become a landmark. Their books then fill the channel for most of a minute.
+In the simulator, texts that are offered 12 s after the start are about as late in both versions, and those offered after 75 s are on time in both. So the status is early, and the mail is no slower.
+
+Single nodes showed that moment before. It began to come at all five together with 0b1577f5 or bf7abae3, which changed what a first start writes.
+Two fixes failed, and neither was kept. Having a landmark wait for its records on a crowded channel failed 6 of 6 times, and doing so in any small network 7 of 8.
+A new landmark most likely counts its book as full because it has yet to hear of the others. The next thing to try is to wait until the book lists its own friends.

@@ -118,10 +118,34 @@ Between sound machines the median was 188 ms, and p99 4.2 s. Control took 10.2% 
 
 **The question:** with those notes held back, do slow machines still drag their towns down, and does any letter stay pending? Only real hosts starve in that way, so it is the same run once more.
 
+8792ce3f, 141 core-hours. **It still fails, and no letter was lost, doubled, reordered or misdelivered.** 1,297 were late or refused too long, 45 outcomes were late, and 1,355 offers were refused.
+Four machines had commits of over 0.3 s, and the worst had 0.9. So the jams of the third run did not come back, but these were other hosts, and two runs cannot tell the fix from the luck.
+
+| | Second run | Third | Fourth |
+|---|---|---|---|
+| Late letters; late outcomes | 663; 10 | 13,084; 1,374 | 1,297; 45 |
+| The slowest machine's commits, s | 0.5 | 11 | 0.9 |
+| No radio, all machines: p50 and p99, ms | 237; 4,462 | 250; 85,305 | 224; 6,743 |
+| The same between sound machines | 194; 1,977 | 188; 4,163 | 192; 1,729 |
+| Control on the radios after their first minute, % | 12.4 | 10.2 | 9.4 |
+| Commits a message | 15.9 | 19.6 | 18.1 |
+
+| The fourth run | Limit | Half | 90% | p99, or the last machine | Cores until the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| A letter with no radio, both ends on sound machines | 123 ms; p99 489 | 192 ms | 658 ms | 1,729 ms | Whole run: nodes 24%, links 11%, stolen 14%, disk 3%, idle 48% | Waiting for relays. p99 was 0.75 s before any fault, 1.4 s as the fibres failed, and 2 to 3 s in the blackout and at the heal. |
+| The same with an end on one of the other 28 machines | The same | 354 ms | 1.5 s | 13 s | The same | Slower machines. Their slowest 1% waited 8 s for the 202. |
+| A letter across a radio, of those that arrived | About 1 s | 3.9 s | 19 s | 113 s | Radios were 40 to 45% busy on average | A fault: in the simulator, such letters were under way as a blackout or the split began. |
+| Cold start, by machine | About 1 s | 101 s | 114 s | Never | Not recorded | Waiting for others: 305 nodes were unsettled, or knew other landmarks. Not traced. |
+| Power returns at 100 s, by machine | About 2.5 s | 29 s | 40 s | 44 s | Nodes 25%, links 12%, stolen 15%, disk 4%, idle 44% | A slower machine, with 0.6 s a commit and 31% stolen. Its 4,131 pairs took 5.2 s at the median, and 37 s at p99. |
+| The split heals at 140 s, by machine | About 0.6 s | 11 s | 22 s | 29 s | Nodes 32%, links 14%, stolen 13%, disk 4%, idle 38% | A slower machine, with 0.7 s a commit. Its 22,640 pairs took 4.8 s at the median, and 20 s at p99. |
+
+Two outcomes were late in both the second run and the fourth. Each of their senders had lost all its friends but one to the flood. They were not traced further.
+
 ## What stands in the way
 
-- **Before any fault, sound machines are within twice the limit:** 1.6 times at both p50 and p99. In the weather they are at four times, and recoveries at more than ten.
-- **The hamlets' landmarks are still heard everywhere.** There were 549 landmarks where the mainland needs 317. The nodes' share of the cores went from 14% to 35% between 15 and 35 s, when only links were failing. Regional fields for stubs are the next design to build.
-- **Control takes 12% of a radio, against an aim of 3.** The median radio has 11%, so it is not a few hamlets. At 3,000 simulated nodes it is 4%, and a real run cannot see what kind it is. A simulation of 20,000 or more should show that.
-- **A quarter of these machines are not sound.** A p99 over all of them measures their hosts as much as Voltmesh.
-- Two fixes for hamlets that restart came after this run ([stubs.md](stubs.md)).
+- **Before any fault, sound machines are within twice the limit:** 1.5 to 1.6 times at p50 and p99. In the weather they are at 3.5 times, and recoveries at more than ten.
+- **The hamlets' landmarks are still heard everywhere.** In the second run there were 549 landmarks where the mainland needs 317. The nodes' share of the cores went from 14% to 35% between 15 and 35 s, when only links were failing. Regional fields for stubs are the next design to build.
+- **Control takes 9.4% of a radio, against an aim of 3.** At 6,000 simulated nodes it is 5.4%. The other four points are not traced, and a real run cannot see what kind they are.
+- **A radio of 3 kbit/s is full for most of a minute after a heal.** Each first letter brings a record of 200 bytes across, beside its question and its body.
+- **The notes of waiting letters cost about two commits a message in this weather.** They are the price of a drowned sender's older mail.
+- **A quarter of these machines are not sound,** and which ones differs with each run. A p99 over all of them measures their hosts as much as Voltmesh. A fair comparison of two versions needs both on the same machines.

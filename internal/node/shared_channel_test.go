@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 )
@@ -63,5 +65,23 @@ func TestFirstLettersOnASharedChannelDoNotWaitBehindRepeatedPages(t *testing.T) 
 	}
 	if mean := waited / seeds / leaves; mean > 10*time.Second {
 		t.Errorf("they took %s on average", mean)
+	}
+}
+
+func TestNodesOnASharedChannelAreNotSettledWhileTheirBooksFillIt(t *testing.T) {
+	knownissue.Expect(t, "Mail is late when many links share one slow channel")
+	for seed := range uint64(6) {
+		links, _ := spokes(4)
+		net := cold(t, seed, links...)
+		net.ShareChannel(5.5, 10*ms)
+		unsettled := func(name identity.Name) bool { return !net.Node(name).Status().Settled }
+		if !net.RunUntil(5*time.Minute, func() bool { return !slices.ContainsFunc(net.Names(), unsettled) }) {
+			t.Fatalf("seed %d: they never settle", seed)
+		}
+		for _, name := range net.Names() {
+			if net.Node(name).Status().Filling {
+				t.Errorf("seed %d: all are settled after %v, while %s copies its book", seed, net.Now(), name)
+			}
+		}
 	}
 }
