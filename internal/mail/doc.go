@@ -28,20 +28,13 @@
 //   - A trim writes the live records of the oldest batches again, so that those can be dropped.
 package mail
 
-// Rarer variants of the limits in docs/promises.md, by their headings there. go test -run 'TestLimit[A-Z]' ./... plays
-// the limits.
+// Rarer variants of the limits in docs/promises.md, by their headings there. The tests named TestLimit play the limits.
 //
 // The last copy. Friends hold less than the newest 1 MiB that was sent from the page while either disk has under 16 MiB
 // free. The list of outcomes never shows a letter whose every copy is lost. If neither a letter nor its outcome had a
 // copy, delivered becomes unknown. A letter that a friend held when its verdict came keeps its final state.
 //
 // Lost history.
-//   - A friend that lacked the node's card for 30 days counts only if it has no record of which copies it once held.
-//   - A move counts if the data/ of the node and of its friend were both copied to new disks at once: after a crash, at an
-//     upgrade, or with the nodes' whole folders.
-//   - Where both ends have lost disks, a friend that lacked the node's card around the loss counts as one that restarted.
-//   - Clocks show that a name's loss came before a letter only if a friend of the sender has stayed on since the letter was
-//     accepted, and the name or a friend of it has run for longer than that since its loss.
 //   - An orderly stop helps a move only if it could be noted. That fails if the folder's disk was full from the start,
 //     or keeps no birth times, as with overlayfs. At an upgrade it is enough that the friend has had to catch up.
 //   - A friend that lacks the node's card cannot show what it erased if it has lost a disk, removed the card under
@@ -56,12 +49,11 @@ package mail
 // An id with no record. The page is affected only for a message that was written before the catch-up. An alert on a disk
 // that comes back goes on even if a second try has ended meanwhile, once the node has forgotten that try.
 //
-// A lost place. A node goes on without a disk that its owner gave up or moved away. It also does without one that is
-// absent at its first start after an upgrade from v0.1 or over old files, unless a mount table lists it. From v0.1, an
-// empty mount point that is bound to data/ is enough. So is an old store that gives read errors for over 30 s. Incoming
-// mail comes twice only if a further loss takes its acknowledgement and every record of the catch-up, and its reader has
-// no cursor or has had a [LostPlace], which takes over 32 older letters or five further catch-ups. Outgoing mail fails
-// before its deadline if:
+// A lost place. A node goes on without a disk that is absent at its first start after an upgrade from v0.1 or over old
+// files, unless a mount table lists it. From v0.1, an empty mount point that is bound to data/ is enough. So is an
+// old store that gives read errors for over 30 s. Incoming mail comes
+// twice only if a further loss takes its acknowledgement and every record of the catch-up, and its reader has no cursor
+// or has had a [LostPlace], which takes over 32 older letters or five further catch-ups. Outgoing mail fails before its deadline if:
 //   - it was accepted on an old image;
 //   - its destination is short of room, or 10,000 more letters have followed it;
 //   - it repeats a key whose first try had failed on the returning disk, or is of an alert whose retry has run out;
@@ -69,29 +61,16 @@ package mail
 //     wrong clocks at the node and at friends that have lost the last term, or a friend that is put back from an image.
 //     Such letters get new numbers instead, unless the node restarts first, or one is of an alert or has asked for couriers.
 //
-// Former friends. The same doubt arises without a restore if a removed card is added again after the node, and all that
-// knew of the removal, have lost their disks.
-//
 // An old image. A key for the node itself that is repeated then takes a new place in the order.
 //
-// A removal that knew too little. The node also lacks records if it has caught up from friends that had not heard of its
-// previous catch-up. After an image, the missing records must be from a run that began after the image was
+// A removal that knew too little. After an image, the missing records must be from a run that began after the image was
 // made, or the records of those starts must be lost too. Each of these is enough by itself:
 //   - v0.6 removed a person and gave her name again, and the node was on an image or lacked records when her mail came.
 //   - v0.5 erased a conversation while it hid some of it, and later showed and rewrote the hidden part. The node has since
 //     lost or forgotten the start in which that happened.
 //
-// A restored authority. The notices' dates do not help if v0.5 or earlier left either notice with no date. Nor do they if
-// the authority's clock is behind, and since the backup the name has had an undated notice, a remedy for an earlier
-// restore, or eight revocations.
-//
-// Unmeasured time. An age is wrong by the clock's jump, or by half the difference between a link's directions. Small
-// differences between links' two directions add up along a path. A courier's wrong clock makes a letter fail early only
-// if an end's clock is wrong too. Once a person's name has passed on:
-//   - A letter from v0.5 can expire early even with right clocks, after a restart of her node that no friend has timed. It
-//     must be older than the time that the node has run since the name passed on.
-//   - A letter is taken for the wrong holder only if a date was already wrong by about as much, the wrong clock was under
-//     v0.5, or its sender's clock missed over 7 days.
+// Unmeasured time. Small differences between links' two directions add up along a path. A courier's wrong clock makes a
+// letter fail early only if an end's clock is wrong too.
 //
 // Earlier releases. The node's own name in an alert of v0.3 can end as unknown. A bulletin's age does not say that it
 // may be wrong if v0.6 sent it again after a lost disk, or took it over a link that is seconds slower one way.
