@@ -26,5 +26,5 @@ A lower bound on the batches would free under 1 MB, and would rewrite the 126 MB
 
 [The cost is seven times the usual](../borrowed-processors.md#one-client-did-not-get-slower), and [a quarter more than in version 0.6](../scripts-and-upgrade-at-0.7.md#the-scripts).
 
-The script now judges the two apart. For memory it still needs over 25,000 readings under the same cap, but a slow router may go on past 240 s, while it takes 1,000 a minute. **So CI no longer demands the old speed.** The case `in-time` has the old limit, and is an expected failure.
+The script keeps its limits, and is now an expected failure. **So CI no longer demands that speed.** A new case, `patient`, guards the memory. It needs over 25,000 readings under the same cap, and lets a slow router go on past 240 s while it takes 1,000 a minute.
 My first change skipped any run that was short of readings. A second reader saw that this would pass a router that had stopped, and proposed this one.
