@@ -15,7 +15,7 @@ import (
 func TestReadersPeopleAndAnswersOutlastTheUpgrade(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, commit := range []string{"9ca07a8", "0c78beb7"} {
+	for _, commit := range []string{"9ca07a8", "0c78beb7", "bf5794b4"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			members, ctx := buildRelease(t, commit).town(2, [2]int{0, 1}), t.Context()

@@ -21,6 +21,7 @@ func TestTheFoldersOfTheLastReleasesOpenWhole(t *testing.T) {
 	t.Run("891f273", func(t *testing.T) { opensWhole(t, fixture.Format3) })
 	t.Run("9ca07a8", func(t *testing.T) { opensWhole(t, fixture.Format4) })
 	t.Run("0c78beb7", func(t *testing.T) { opensWhole(t, fixture.Format5) })
+	t.Run("bf5794b4", func(t *testing.T) { opensWhole(t, fixture.Format6) })
 }
 
 func opensWhole(t *testing.T, folders fixture.Town) {

@@ -17,7 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-// Formats 2 to 5 need no conversion. These tests see that it stays so.
+// Formats 2 to 6 need no conversion. These tests see that it stays so.
 
 type townMaker func(t *testing.T, seed int) town
 
@@ -28,6 +28,7 @@ func eachRelease(t *testing.T, test func(t *testing.T, newTown townMaker)) {
 	t.Run("891f273", func(t *testing.T) { test(t, format2(t, fixture.Format3)) })
 	t.Run("9ca07a8", func(t *testing.T) { test(t, format2(t, fixture.Format4)) })
 	t.Run("0c78beb7", func(t *testing.T) { test(t, format2(t, fixture.Format5)) })
+	t.Run("bf5794b4", func(t *testing.T) { test(t, format2(t, fixture.Format6)) })
 }
 
 // format2 opens a fixture's stores, and returns a way to make towns that have what is in them.
@@ -96,7 +97,7 @@ func TestCopiesOfFormat2BringALostDiskBack(t *testing.T) {
 			w.expectEverything(100)
 			stopped := mail.Expired
 			// Its destination has lost a disk too, and only formats from 4 on keep a clock to show that this was before the letter.
-			if name == shelter && !slices.Contains([]string{"9ca07a8", "0c78beb7"}, path.Base(t.Name())) {
+			if name == shelter && !slices.Contains([]string{"9ca07a8", "0c78beb7", "bf5794b4"}, path.Base(t.Name())) {
 				stopped = mail.Unknown
 			}
 			w.expectFate([]string{w.story.Stopped}, mail.Failed, stopped)

@@ -13,19 +13,19 @@ import (
 
 // The programs of every format refuse a data/ with a store-*.db that they do not know.
 const (
-	// DirName is the folder of the logs. Formats 3 to 6 only add to format 2, so they keep that folder, and no store
+	// DirName is the folder of the logs. Formats 3 to 7 only add to format 2, so they keep that folder, and no store
 	// from format 2 on needs a conversion.
 	DirName = "store-2.db"
 	// FormatFile is an empty file beside that folder, which keeps the programs of earlier formats out. Its name carries
 	// the version, where no damage can change it.
-	FormatFile = "store-6.db"
+	FormatFile = "store-7.db"
 
 	format3 = "store-3.db"
 	format1 = "store-1.db"
 )
 
 // earlierFormatFiles had the place of FormatFile.
-var earlierFormatFiles = []string{format3, "store-4.db", "store-5.db"}
+var earlierFormatFiles = []string{format3, "store-4.db", "store-5.db", "store-6.db"}
 
 // ErrFormat1 says that data/ holds only a store of format 1. [Build] installs its conversion.
 var ErrFormat1 = errors.New("the store is of format 1, and has not been converted")

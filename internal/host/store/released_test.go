@@ -39,11 +39,11 @@ func (r *rig) expectReleased(more int) {
 	}
 }
 
-// refusedByReleases is the check that 0c78beb7 makes before it opens a store. The releases before it know fewer names.
+// refusedByReleases is the check that bf5794b4 makes before it opens a store. The releases before it know fewer names.
 func refusedByReleases(node string) bool {
 	stores, _ := filepath.Glob(filepath.Join(node, folder.DataDir, "store-*.db"))
 	return slices.ContainsFunc(stores, func(path string) bool {
-		return !slices.Contains([]string{"store-1.db", "store-2.db", "store-3.db", "store-4.db", "store-5.db"}, filepath.Base(path))
+		return !slices.Contains([]string{"store-1.db", "store-2.db", "store-3.db", "store-4.db", "store-5.db", "store-6.db"}, filepath.Base(path))
 	})
 }
 

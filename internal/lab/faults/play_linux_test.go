@@ -15,7 +15,7 @@ import (
 const builtVariable = "VOLTMESH_FAULTS_BUILT"
 
 // releases are by the variable that gives a script their programs.
-var releases = map[string]string{"FAULT_OLD": "e73af8b", "FAULT_OLD2": "245135b", "FAULT_OLD3": "843aa44", "FAULT_OLD4": "891f273", "FAULT_OLD5": "9ca07a8", "FAULT_OLD6": "0c78beb7"}
+var releases = map[string]string{"FAULT_OLD": "e73af8b", "FAULT_OLD2": "245135b", "FAULT_OLD3": "843aa44", "FAULT_OLD4": "891f273", "FAULT_OLD5": "9ca07a8", "FAULT_OLD6": "0c78beb7", "FAULT_OLD7": "bf5794b4"}
 
 func TestMain(m *testing.M) {
 	if os.Getenv("VOLTMESH_FAULTS") != "" && os.Getenv(builtVariable) == "" {

@@ -8,7 +8,7 @@ import (
 )
 
 // Format is that of the logs which this program writes. An owner names it in each question, and its shelf remembers it.
-const Format = 6
+const Format = 7
 
 // tooNew reports whether the owner's program is older than its copies, as on a spare machine. It would skip the records
 // that it does not know, open without them, and have them dropped. So it may read, which shows an old disk to be old, and
