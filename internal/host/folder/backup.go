@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"filippo.io/age/armor"
 	"golang.org/x/text/unicode/norm"
 
+	"harborline.example/voltmesh/internal/host/folder/lean"
 	"harborline.example/voltmesh/internal/host/serial"
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -32,10 +32,12 @@ func spendAirtime(dir string) error {
 // A backup file is JSON, encrypted with age under a passphrase and armored, so "age -d" opens it too.
 const (
 	backupVersion = 1
-	// scrypt then takes 32 MiB. age's own choice takes 256 MiB, which a router does not have.
+	// A guess at the passphrase then takes an attacker 32 MiB. age's own choice is 18, which would keep a router busy for minutes.
 	workFactor = 15
 	// mostWorkFactor admits a backup that was encrypted again with age.
 	mostWorkFactor = 18
+	// scryptMemory is what a small router can spare.
+	scryptMemory = 4 << 20
 	// MinPassphrase is the least number of characters in a new backup's passphrase.
 	MinPassphrase = 12
 )
@@ -110,14 +112,9 @@ func (b Backup) Seal(passphrase string) (string, error) {
 	if err := CheckPassphrase(passphrase); err != nil {
 		return "", err
 	}
-	recipient, err := age.NewScryptRecipient(passphrase)
-	if err != nil {
-		return "", err
-	}
-	recipient.SetWorkFactor(workFactor)
 	var text strings.Builder
 	armored := armor.NewWriter(&text)
-	plain, err := age.Encrypt(armored, recipient)
+	plain, err := age.Encrypt(armored, lean.Key{Passphrase: passphrase, WorkFactor: workFactor, Memory: scryptMemory})
 	if err != nil {
 		return "", err
 	}
@@ -182,47 +179,23 @@ func unseal(text, passphrase string) ([]byte, error) {
 	}
 	text, _, _ = strings.Cut(text, armor.Footer)
 	lines := append([]string{armor.Header}, strings.Fields(strings.ReplaceAll(text, ">", " "))...)
-	key, err := age.NewScryptIdentity(passphrase)
-	if err != nil {
-		return nil, err
-	}
+	key := lean.Key{Passphrase: passphrase, WorkFactor: mostWorkFactor, Memory: scryptMemory}
 	var plain bytes.Buffer
-	opened, err := age.Decrypt(armor.NewReader(strings.NewReader(strings.Join(append(lines, armor.Footer), "\n"))), frugal{key})
+	opened, err := age.Decrypt(armor.NewReader(strings.NewReader(strings.Join(append(lines, armor.Footer), "\n"))), key)
 	if err == nil {
 		_, err = io.Copy(&plain, opened)
 	}
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, errors.New("the passphrase does not open it")
 	}
-	if costly, ok := errors.AsType[tooCostly](err); ok {
-		return nil, costly
+	if costly, ok := errors.AsType[lean.TooCostly](err); ok {
+		return nil, fmt.Errorf(`%w, and more than %d takes too much memory: `+
+			`on a larger machine, open it with "age -d" and encrypt it again with "age -p -a"`, costly, mostWorkFactor)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the backup is damaged or cut short (%w)", err)
 	}
 	return plain.Bytes(), nil
-}
-
-// frugal refuses a high work factor. age can do that too, but its error cannot be told from damage.
-type frugal struct{ age.Identity }
-
-func (f frugal) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
-	for _, s := range stanzas {
-		if s.Type != "scrypt" || len(s.Args) != 2 {
-			continue
-		}
-		if factor, _ := strconv.Atoi(s.Args[1]); factor > mostWorkFactor {
-			return nil, tooCostly(factor)
-		}
-	}
-	return f.Identity.Unwrap(stanzas)
-}
-
-type tooCostly int
-
-func (factor tooCostly) Error() string {
-	return fmt.Sprintf(`it was encrypted with work factor %d, and more than %d takes too much memory: `+
-		`on a larger machine, open it with "age -d" and encrypt it again with "age -p -a"`, int(factor), mostWorkFactor)
 }
 
 func parseBackup(plain []byte) (b Backup, err error) {

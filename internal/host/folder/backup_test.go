@@ -2,14 +2,18 @@ package folder
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 
 	"filippo.io/age/armor"
+
+	"harborline.example/voltmesh/internal/host/folder/lean"
 )
 
 const passphrase = "five words would be better"
@@ -77,7 +81,18 @@ func TestAHighWorkFactorIsNotCalledDamage(t *testing.T) {
 	armored := armor.NewWriter(&text)
 	must(io.WriteString(armored, strings.Replace(string(file), " 15\n", " 19\n", 1))) // really sealing it so takes 512 MiB
 	check(t, armored.Close())
-	if _, err := unseal(text.String(), passphrase); err != tooCostly(19) {
+	if _, err := unseal(text.String(), passphrase); !errors.Is(err, lean.TooCostly(19)) {
 		t.Error(err)
+	}
+}
+
+func TestABackupFitsASmallRouter(t *testing.T) {
+	dir, _, _ := sample(t)
+	b := must(NewBackup(dir))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	must(OpenBackup(must(b.Seal(passphrase)), passphrase))
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 12<<20 {
+		t.Errorf("making and opening one took %d MiB together", (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }
