@@ -66,7 +66,7 @@ func (b Backup) Joined() bool { return b.Files[CertificateFile] != "" }
 func NewBackup(dir string) (Backup, error) {
 	b := Backup{Version: backupVersion, Files: map[string]string{}}
 	var n Node
-	err := editing(dir, func() error {
+	err := holding(dir, func() error {
 		s, err := readSettings(dir)
 		if err != nil {
 			return err

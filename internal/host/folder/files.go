@@ -74,7 +74,7 @@ func saveBy(path string, replace func(target string) error) error {
 	if err != nil {
 		return fmt.Errorf("saving %s: %w", path, err)
 	}
-	return SyncDir(filepath.Dir(target))
+	return settle(filepath.Dir(target))
 }
 
 func replaceFile(path, text string, forFolder bool) error {

@@ -109,7 +109,7 @@ func RenewIfImaged(dir string) (renewed bool, _ error) {
 	if _, err := os.Stat(filepath.Join(dir, SetupFile)); errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	err := editing(dir, func() (err error) {
+	err := holding(dir, func() (err error) {
 		renewed, err = renewIfImaged(dir)
 		return err
 	})

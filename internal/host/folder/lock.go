@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,7 @@ var ErrRunning = errors.New("another node is already running on this folder")
 // Claim loads the folder for a node that is about to run, and keeps other nodes out of it until the claim is closed.
 // An edit is either in what it returns, or finds the node Running.
 func Claim(dir string) (n Node, claim io.Closer, err error) {
-	err = editing(dir, func() (err error) {
+	err = holding(dir, func() (err error) {
 		if n, err = Load(dir); err == nil {
 			claim, err = claimFolder(dir)
 		}
@@ -35,13 +36,13 @@ func Claim(dir string) (n Node, claim io.Closer, err error) {
 
 // ClaimAgain is for a running node whose disk may have been mounted anew. It fails with ErrRunning while the node's claim holds.
 func ClaimAgain(dir string) (claim io.Closer, err error) {
-	err = editing(dir, func() (err error) { claim, err = claimFolder(dir); return err })
+	err = holding(dir, func() (err error) { claim, err = claimFolder(dir); return err })
 	return claim, err
 }
 
 // Running reports whether a node has claimed the folder.
 func Running(dir string) (yes bool) {
-	editing(dir, func() error { yes = running(dir); return nil })
+	holding(dir, func() error { yes = running(dir); return nil })
 	return yes
 }
 
@@ -88,7 +89,24 @@ func ClaimInbox(dir string) (release func(), _ error) {
 	return func() { held.Close() }, nil
 }
 
+// editing runs an edit, and returns its result only if what that has read and written is on the disk. An error of the disk
+// says nothing of the folder, and so needs no such proof.
 func editing(dir string, edit func() error) error {
+	return holding(dir, func() error {
+		err := edit()
+		if Unreadable(err) {
+			return err
+		}
+		unsettled := settle(filepath.Join(dir, issuedDir)) // only an authority has one
+		if errors.Is(unsettled, fs.ErrNotExist) {
+			unsettled = nil
+		}
+		return cmp.Or(unsettled, settle(dir), err)
+	})
+}
+
+// holding takes the lock of an edit, for work that must go on when the disk fails.
+func holding(dir string, edit func() error) error {
 	held, err := lock(dir, unix.LOCK_EX)
 	if errors.Is(err, fs.ErrNotExist) {
 		return noNode(dir)

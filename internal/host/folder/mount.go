@@ -90,6 +90,9 @@ func ReadMount(dir string) (m Mount) {
 	here, other := signs(dir)
 	_, m.Uncopied, _ = readSign(here)
 	refusal := unix.Access(dir, unix.W_OK)
+	if GaveUp(dir) {
+		refusal = unix.EROFS
+	}
 	if there, uncopied, end := readSign(other); there && (refusal == nil || errors.Is(refusal, unix.EROFS) && !apart(dir)) {
 		m.Elsewhere, m.Hidden, m.UncopiedElsewhere, m.EndElsewhere = true, apart(dir), uncopied, end
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -131,7 +132,7 @@ func (n Node) Proclaim(dir string, decrees []identity.Decree) (*identity.Notices
 
 func (n Node) saveAnnounced(dir string, set *identity.Notices) (*identity.Notices, error) {
 	lines := formatLines(set.All()) + formatLines(set.Decrees())
-	err := saveNotices(noticesIn(dir), lines)
+	err := saveNotices(noticesIn(dir), lines, HangsAfter)
 	if err == nil && Running(dir) {
 		return set, nil
 	}
@@ -146,7 +147,7 @@ func (n Node) saveAnnounced(dir string, set *identity.Notices) (*identity.Notice
 // KeepNotices adds genuine notices to both files. It does not wait long for either disk.
 func (n Node) KeepNotices(dir string, notices []identity.Notice, decrees ...identity.Decree) (inFolder, inData error) {
 	lines := formatLines(notices) + formatLines(decrees)
-	return saveNotices(noticesIn(dir), lines), n.saveDataNotices(dir, lines)
+	return saveNotices(noticesIn(dir), lines, patience), n.saveDataNotices(dir, lines)
 }
 
 func (n Node) saveDataNotices(dir, lines string) error {
@@ -163,12 +164,12 @@ func (n Node) saveDataNotices(dir, lines string) error {
 	if err != nil {
 		return err
 	}
-	return saveNotices(dataNotices(dir), lines)
+	return saveNotices(dataNotices(dir), lines, patience)
 }
 
 // saveNotices gives a file those that it lacks.
-func saveNotices(file Small, lines string) error {
-	return briefly(func(ctx context.Context) error {
+func saveNotices(file Small, lines string, limit time.Duration) error {
+	return within(limit, func(ctx context.Context) error {
 		return file.Edit(ctx, func(old []byte) ([]byte, error) {
 			return withLines(old, lines), nil
 		})

@@ -46,7 +46,7 @@ func RevokePersonToken(dir string, name identity.Name) error {
 	if err := os.Remove(personPath(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return SyncDir(dir)
+	return settle(dir)
 }
 
 // A Tray is the id of a person.

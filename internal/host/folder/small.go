@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,8 +33,13 @@ const padding = "\n# the rest of this file is room for a full disk"
 // patience is how long this package waits for such a file, where its caller gives no limit.
 const patience = 3 * time.Second
 
-func briefly(work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+// HangsAfter is how long a save may take on a disk that is only slow. It has two syncs, and may wait for another save.
+const HangsAfter = 40 * time.Second
+
+func briefly(work func(context.Context) error) error { return within(patience, work) }
+
+func within(limit time.Duration, work func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	return work(ctx)
 }
@@ -87,7 +93,7 @@ func (f Small) Save(ctx context.Context, data []byte) error {
 // Like any of the work, change may run after Edit has returned.
 func (f Small) Edit(ctx context.Context, change func(old []byte) ([]byte, error)) error {
 	_, err := f.inTurn(ctx, func() ([]byte, error) {
-		return nil, editing(filepath.Dir(f.Path), func() error { return f.edit(change) })
+		return nil, holding(filepath.Dir(f.Path), func() error { return f.edit(change) })
 	})
 	return err
 }
@@ -129,11 +135,24 @@ func (f Small) edit(change func(old []byte) ([]byte, error)) error {
 		return err
 	}
 	data, err := change(bytes.Clone(old))
-	if err != nil || bytes.Equal(data, old) {
+	if err != nil {
 		return err
 	}
-	return f.save(data)
+	sum := sha256.Sum256(data)
+	switch known, _ := settled.LoadAndDelete(f.Path); {
+	case !bytes.Equal(data, old):
+		err = f.save(data)
+	case known != sum: // the save that wrote it may have failed in its sync
+		err = saveBy(f.Path, func(string) error { return nil })
+	}
+	if err == nil {
+		settled.Store(f.Path, sum)
+	}
+	return err
 }
+
+// settled has, by path, the sum of the text that this process's last edit knew to be on the disk.
+var settled sync.Map
 
 // padded is at least of that size, and is read as the data, however that ends.
 func padded(data []byte, size int) []byte {

@@ -3,6 +3,7 @@ package folder
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -79,4 +80,30 @@ func systemUptime() time.Duration {
 	var t unix.Timespec
 	unix.ClockGettime(unix.CLOCK_BOOTTIME, &t) // every Linux that runs Go has it
 	return time.Duration(t.Nano())
+}
+
+// GaveUp reports whether a path is on a file system that has stopped writing after an error. What that shows may then
+// be only in memory. One that its owner has mounted read-only is so in the options of the mount too.
+func GaveUp(path string) bool {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return false
+	}
+	mounts, _ := mountinfo.GetMounts(mountinfo.ParentsFilter(path)) // a system may have no /proc
+	id, top := mountID(path), new(mountinfo.Info)
+	for _, m := range mounts {
+		if uint64(m.ID) == id || id == 0 && len(m.Mountpoint) >= len(top.Mountpoint) {
+			top = m
+		}
+	}
+	return stoppedWriting(top.Options, top.VFSOptions)
+}
+
+// stoppedWriting takes the options of a mount and of its file system.
+func stoppedWriting(ofMount, ofFileSystem string) bool {
+	has := func(options, option string) bool { return slices.Contains(strings.Split(options, ","), option) }
+	return has(ofFileSystem, "emergency_ro") || has(ofFileSystem, "ro") && has(ofMount, "rw")
 }

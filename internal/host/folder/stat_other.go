@@ -18,3 +18,6 @@ func OverMemory(string) bool { return false }
 func SystemBoot() string { return "" }
 
 func systemUptime() time.Duration { return 0 }
+
+// GaveUp is known only on Linux.
+func GaveUp(string) bool { return false }

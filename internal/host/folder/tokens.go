@@ -141,11 +141,10 @@ func RevokeToken(dir, label string) (err error) {
 	}
 	return editing(dir, func() error {
 		beforeRevoking(dir, tokenPath(dir, label))
-		if err := os.Remove(tokenPath(dir, label)); errors.Is(err, fs.ErrNotExist) {
+		err := os.Remove(tokenPath(dir, label))
+		if errors.Is(err, fs.ErrNotExist) {
 			return missing(`there is no token called %s: see "voltmesh token list"`, label)
-		} else if err != nil {
-			return err
 		}
-		return SyncDir(dir)
+		return err
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -121,5 +122,53 @@ func TestAWithheldWriteThatMayHaveBeenConfirmedIsAnError(t *testing.T) {
 	}
 	if err := r.CheckWithheld(r.Confirmed()); err != nil {
 		t.Error("with one that it has never confirmed:", err)
+	}
+}
+
+// failAt fails the nth step of a kind from now on, and then whatever changes the disk, unless that is one of those spared.
+func failAt(n int, kind string, spared ...string) func(step, path string) error {
+	return func(step, _ string) error {
+		if n > 0 && step == kind {
+			if n--; n == 0 {
+				return syscall.EIO
+			}
+		}
+		if n == 0 && !slices.Contains(spared, step) {
+			return syscall.EROFS
+		}
+		return nil
+	}
+}
+
+func TestAnOpeningKnowsHowTheLastWriteOfItsProcessEnded(t *testing.T) {
+	t.Parallel()
+	first, last := []byte("first"), []byte("last")
+	for what, c := range map[string]struct {
+		fault func(step, path string) error
+		shown bool
+	}{
+		"its sync failed, and later ones prove nothing": {failAt(1, "sync", "sync", "sync names"), false},
+		"it was cut off, but only in memory":            {failAt(1, "sync", "open", "truncate"), false},
+		"only the sync of its head failed":              {failAt(2, "sync"), true},
+	} {
+		armed := false
+		r := (&rig{t: t, node: newNode(t), remembers: true, before: func(step, path string) error {
+			if !armed {
+				return nil
+			}
+			return c.fault(step, path)
+		}}).reopen()
+		r.add(disk.Own, first)
+		if armed = true; r.do(disk.Own, disk.Write{Append: [][]byte{last}}) == nil || r.broke.Load() == nil {
+			t.Fatal(what, ": the store did not break")
+		}
+		for range 2 {
+			if r.reopen(); (r.Read(disk.Own, 2) != nil) != c.shown || r.OwnInDoubt() == c.shown || r.CheckWithheld(r.confirmed) != nil {
+				t.Errorf("%s: the write reads as %q, and OwnInDoubt is %v", what, r.Read(disk.Own, 2), r.OwnInDoubt())
+			}
+		}
+		if armed = false; r.reopen().OwnInDoubt() {
+			t.Errorf("%s: the doubt outlasts the fault", what)
+		}
 	}
 }

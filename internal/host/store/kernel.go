@@ -25,11 +25,12 @@ func (f files) kernelSigns() (names []string, _ error) {
 	return names, err
 }
 
-// writtenBeforeBoot is false if that is not known.
+// writtenBeforeBoot is false if that is not known. It asks for this boot's sign by name, as a Btrfs that has given up lists
+// a folder as it was at its last commit.
 func (f files) writtenBeforeBoot() bool {
 	names, err := f.kernelSigns()
 	boot := systemBoot()
-	return err == nil && boot != "" && len(names) == 1 && names[0] != kernelPrefix+boot
+	return err == nil && boot != "" && len(names) == 1 && !exists(f.path(kernelPrefix+boot))
 }
 
 // noteBoot comes before the first write. A disk with no inode for the sign goes without.

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/host/folder"
 )
@@ -173,7 +171,7 @@ func (v *survey) standInStamp(stamp uint64) uint64 {
 	return stamp>>32<<32 | uint64(crc32.ChecksumIEEE(signs)|1) // never 0
 }
 
-func writable(path string) bool { return unix.Access(path, unix.W_OK) == nil }
+func writable(path string) bool { return folder.Writable(path) }
 
 // Adopt makes a data/ that was copied into a node's folder look like the node's own, as if the whole machine had been
 // restored from an image. It is for testing that fault, and hides no damage.

@@ -46,7 +46,7 @@ type Store struct {
 	inMemory bool
 	stats    Stats
 
-	withheld map[string][][]byte // by log; see withhold
+	doubts
 
 	unread     unreadRecords // does not change once the store is open
 	noteUnread func() error  // saveUnread, until that has succeeded
@@ -183,6 +183,9 @@ func (s *Store) Commit(name string, w disk.Write) {
 func (s *Store) Settle(name string) error {
 	r := s.inFlight[name]
 	delete(s.inFlight, name)
+	if errors.Is(r.err, errInDoubt) {
+		s.unsettled = append(s.unsettled, r)
+	}
 	s.stats.Err, s.stats.Took = explain(r.err), s.stats.Took+r.took
 	if r.err == nil {
 		s.stats.Commits++
@@ -231,6 +234,9 @@ func (s *Store) log(name string) log {
 // errInDoubt marks a failure after which nobody can say what the files hold. It breaks the store, so the node starts
 // again as it would after a crash.
 var errInDoubt = errors.New("the store must be opened again")
+
+// errNotUndone is for an append that may be on the disk, whether or not the files show it.
+var errNotUndone = fmt.Errorf("%w", errInDoubt)
 
 func inDoubt(err error) error {
 	if err == nil {

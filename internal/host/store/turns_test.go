@@ -16,7 +16,7 @@ func TestFriendsWritesTakeTurnsAndOneThatHangsStopsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var hanging atomic.Int32
 		mended, finished := make(chan struct{}), make(chan string, 10)
-		s, err := open(newNode(t), identity.Certificate{}, Events{Finished: func(log string) { finished <- log }}, true, hooks{
+		s, err := open(newNode(t), identity.Certificate{}, Events{Finished: func(log string) { finished <- log }}, true, Confirmed{}, hooks{
 			before: func(step, path string) error {
 				if step == "sync" && strings.Contains(path, "/hung-") {
 					hanging.Add(1)

@@ -42,7 +42,7 @@ func TestAReadErrorThatPassesCostsNoRecord(t *testing.T) {
 				c.reads--
 				return 0, syscall.EIO
 			}
-			s, err := open(r.node, r.owner, Events{Broken: func(error) {}}, true, faults)
+			s, err := open(r.node, r.owner, Events{Broken: func(error) {}}, true, Confirmed{}, faults)
 			if c.reads, c.writes = 0, nil; err == nil {
 				s.write(s.log(disk.Own), disk.Write{Append: numbered(1, 1), DropBelow: 1 << 30})
 				s.Close()
@@ -176,7 +176,7 @@ func TestAFailedStepLosesNoRecordThatCanBeReadAgain(t *testing.T) {
 	blocks.Store(0)
 	for allowed, done := int64(0), false; !done; allowed++ {
 		var steps atomic.Int64
-		s, err := open(r.node, r.owner, Events{Broken: func(error) {}}, true, hooks{before: func(string, string) error {
+		s, err := open(r.node, r.owner, Events{Broken: func(error) {}}, true, Confirmed{}, hooks{before: func(string, string) error {
 			if steps.Add(1) > allowed {
 				return syscall.EIO
 			}
