@@ -22,7 +22,7 @@ var multicastDNS = netip.MustParseAddrPort("224.0.0.251:5353")
 
 // LookUp returns a host's addresses, with their zones. The resolver may be nil.
 func LookUp(ctx context.Context, resolver *net.Resolver, host string) ([]netip.Addr, error) {
-	return orByMulticast(ctx, host, func(ctx context.Context) (found []netip.Addr, _ error) {
+	return orByMulticast(ctx, host, func(ctx context.Context, host string) (found []netip.Addr, _ error) {
 		answers, err := resolver.LookupIPAddr(ctx, host) // only this call keeps zones
 		for _, each := range answers {
 			ip, _ := netip.AddrFromSlice(each.IP)
@@ -34,7 +34,9 @@ func LookUp(ctx context.Context, resolver *net.Resolver, host string) ([]netip.A
 
 // LookUpIPv4 is like [LookUp], but does not wait for IPv6 addresses.
 func LookUpIPv4(ctx context.Context, resolver *net.Resolver, host string) ([]netip.Addr, error) {
-	return orByMulticast(ctx, host, func(ctx context.Context) ([]netip.Addr, error) { return resolver.LookupNetIP(ctx, "ip4", host) })
+	return orByMulticast(ctx, host, func(ctx context.Context, host string) ([]netip.Addr, error) {
+		return resolver.LookupNetIP(ctx, "ip4", host)
+	})
 }
 
 func isLocal(host string) bool {
@@ -43,16 +45,21 @@ func isLocal(host string) bool {
 
 // orByMulticast asks the house's networks for a .local name that the usual look-up does not find soon. Other programs leave that to
 // the C library, which this one is built without.
-func orByMulticast(ctx context.Context, host string, usual func(context.Context) ([]netip.Addr, error)) ([]netip.Addr, error) {
+func orByMulticast(ctx context.Context, host string, usual func(context.Context, string) ([]netip.Addr, error)) ([]netip.Addr, error) {
 	if !isLocal(host) {
-		return usual(ctx)
+		return usual(ctx, host)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var known []netip.Addr
 	var failure error
 	ended := make(chan struct{})
-	go func() { known, failure = usual(ctx); close(ended) }()
+	go func() {
+		defer close(ended)
+		if known, failure = usual(ctx, rooted(host)); failure == nil {
+			known, failure = withinHouse(known)
+		}
+	}()
 	select {
 	case <-ended:
 		if failure == nil {
@@ -69,6 +76,24 @@ func orByMulticast(ctx context.Context, host string, usual func(context.Context)
 		return nil, fmt.Errorf("no machine in the house answers to %s by multicast DNS, and %w", host, failure)
 	}
 	return known, nil
+}
+
+// rooted rules out search domains, one of which may have a wildcard.
+func rooted(host string) string { return strings.TrimSuffix(host, ".") + "." }
+
+// withinHouse drops the addresses that a .local name cannot have. Some providers' name servers give their own page for any name.
+func withinHouse(found []netip.Addr) ([]netip.Addr, error) {
+	all, _ := net.InterfaceAddrs() // with none known, the machine reaches nothing
+	inside := slices.DeleteFunc(slices.Clone(found), func(ip netip.Addr) bool {
+		return !slices.ContainsFunc(all, func(address net.Addr) bool {
+			network, _ := netip.ParsePrefix(address.String())
+			return inHouse(network.Addr(), ip.Unmap(), func() ([]net.Addr, error) { return all, nil })
+		})
+	})
+	if len(inside) == 0 {
+		return nil, fmt.Errorf("the name server gives %v, which is outside the house", found)
+	}
+	return inside, nil
 }
 
 // askHouse asks on each of the house's IPv4 networks, and returns the first answer. A stranger on a router's outside gets no say.
@@ -107,7 +132,7 @@ func askNetwork(ctx context.Context, network netip.Prefix, host string) []netip.
 		context.AfterFunc(ctx, func() { socket.Close() })
 		return neighbours{socket, network}, nil
 	}}
-	found, _ := resolver.LookupNetIP(ctx, "ip4", strings.TrimSuffix(host, ".")+".") // the dot rules out search domains
+	found, _ := resolver.LookupNetIP(ctx, "ip4", rooted(host))
 	// A neighbour must not lead the node to a server that only this machine can reach.
 	return slices.DeleteFunc(found, func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() && !ip.IsLinkLocalUnicast() })
 }
