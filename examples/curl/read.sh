@@ -10,7 +10,7 @@ Authorization: Bearer $token
 END
 }
 
-page=$(call "http://$api/v1/inbox?wait=30s")
+page=$(call "http://$api/v1/inbox?reader=default&wait=30s")
 # A body that is not UTF-8 is also given exactly, in base64.
 printf %s "$page" | jq -c '.messages[] | {from, text: (.body | @base64d), body}
   + ({from_person, person, type, reply_to, urgent} | with_entries(select(.value | . and . != ""))) + if .ask then {ask, id} else {} end

@@ -43,6 +43,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	node = node.As("default") // with a name, the node keeps mail for it from its first read
 	out, _ := os.Stdout.Stat()
 	if null, _ := os.Stat(os.DevNull); out == nil || os.SameFile(out, null) { // Go puts that in place of a closed output
 		log.Fatal("the output goes nowhere")

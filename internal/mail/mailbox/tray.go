@@ -34,8 +34,8 @@ func (t Tray) Inbox(now time.Duration, after string, limit int) ([]mail.Message,
 	return mail.GoOn(after, func(after string) ([]mail.Message, string, error) { return t.InboxOnce(now, after, limit) })
 }
 
-// InboxInAnyOrder is Inbox for a program that goes by each message's turn. A half-open node holds no new mail back from it.
-// Its cursors must not outlast the term, nor be acknowledged.
+// InboxInAnyOrder is Inbox for a program that only notifies, or goes by each message's turn. A half-open node holds no new mail
+// back from it, so a sender's earlier mail can come later.
 func (t Tray) InboxInAnyOrder(now time.Duration, after string, limit int) ([]mail.Message, string, error) {
 	if in := t.box.inbox; in != nil {
 		defer in.IgnoreOrder()()
