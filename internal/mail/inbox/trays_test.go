@@ -13,7 +13,7 @@ import (
 // fillTrays gives each of so many people so many letters, and returns the first one's status.
 func (s *script) fillTrays(people, letters, size int) mail.TrayStatus {
 	for n := range people * letters {
-		s.in.TrayOf = func(time.Duration, string, time.Duration, letter.Postmark) (mail.Tray, bool) {
+		s.in.TrayOf = func(time.Duration, mail.Fields, time.Duration, letter.Postmark) (mail.Tray, bool) {
 			return mail.MaxTray - mail.Tray(n%people), true
 		}
 		s.in.TakeOwn(s.Now, 0, wire.Exact, nth(uint64(n+1)), letter.Tag{}, &mail.Offer{Body: make([]byte, size), Fields: mail.Fields{Person: "ana"}})
