@@ -19,6 +19,7 @@ const anyone = ^access.Rights(0)
 type caller struct {
 	*access.Grant
 	onWiFi bool
+	ticket context.Context // ends when the one that it came with is spent
 }
 
 var (
@@ -57,14 +58,20 @@ func (s *server) grantOf(r *http.Request) (*access.Grant, error) {
 	}
 }
 
-// authenticate gives a request its caller, and a context that ends if the token is revoked.
+// authenticate gives a request its caller, and a context that ends if the token is revoked or the ticket spent.
 func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if page.Serve(w, r) || s.prove(w, r, onWiFi) {
 			return
 		}
-		grant, unsure := s.grantOf(r)
-		c := caller{grant, onWiFi}
+		c := caller{onWiFi: onWiFi, ticket: context.Background()}
+		if ticket, ok := s.ticketOf(r); ok && r.URL.Path != redeemPath {
+			var remove func()
+			c.ticket, remove = s.byTicket.add(ticket)
+			defer remove()
+		}
+		var unsure error
+		c.Grant, unsure = s.grantOf(r)
 		if c.Grant == stranger {
 			if w.Header().Set("Connection", "close"); r.URL.Path != "/healthz" {
 				refuse(w, cmp.Or(unsure, error(errNoToken)))
@@ -79,6 +86,7 @@ func (s *server) authenticate(next http.Handler, onWiFi bool) http.Handler {
 		ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callerKey{}, c))
 		defer cancel()
 		defer context.AfterFunc(c.Life, cancel)()
+		defer context.AfterFunc(c.ticket, cancel)()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
@@ -112,7 +120,7 @@ func (c caller) allow(needs access.Rights) error {
 // lapsed is checked wherever a call has waited, and has not yet acted.
 func (c caller) lapsed() error {
 	if cause := context.Cause(c.Life); cause != context.Canceled {
-		return cause
+		return cmp.Or(cause, context.Cause(c.ticket))
 	}
 	return errRevoked
 }

@@ -73,7 +73,7 @@ func idempotencyKey(r *http.Request) (string, error) {
 func (s *server) sent(r *http.Request) (any, error) {
 	var outcome mail.Outcome
 	err := poll(r, deskOf(r).OutcomeGrowth, func() (_ bool, err error) {
-		outcome, err = deskOf(r).Sent(r.PathValue("id"))
+		outcome, err = lettersOf(r).Sent(r.PathValue("id"))
 		return outcome.State != mail.Pending, err
 	})
 	outcome, err = mail.WithoutRecord(r.PathValue("id"), outcome, err)
@@ -86,7 +86,7 @@ func (s *server) outcomes(r *http.Request) (any, error) {
 		if err := claimOf(r).take(r.Context(), outcomePage*entryBytes); err != nil {
 			return false, err
 		}
-		outcomes, cursor, err := deskOf(r).Outcomes(r.Form.Get("after"), outcomePage)
+		outcomes, cursor, err := lettersOf(r).Outcomes(r.Form.Get("after"), outcomePage)
 		claimOf(r).keep(len(outcomes) * entryBytes)
 		listed := len(outcomes)
 		outcomes = slices.DeleteFunc(outcomes, func(o mail.Outcome) bool { return o == mail.Gap })

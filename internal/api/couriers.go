@@ -17,7 +17,7 @@ func wishParameter(r *http.Request) (mail.Wish, error) {
 }
 
 func (s *server) wishCouriers(r *http.Request) (any, error) {
-	if err := deskOf(r).WishCouriers(r.PathValue("id")); err != nil {
+	if err := lettersOf(r).WishCouriers(r.PathValue("id")); err != nil {
 		return nil, err
 	}
 	return s.sent(r)

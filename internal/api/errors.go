@@ -82,7 +82,7 @@ func explain(err error) *client.Error {
 	}
 	if closed, ok := errors.AsType[*mail.Closed](err); ok {
 		code, text := explainClosed(closed)
-		return &client.Error{StatusCode: http.StatusServiceUnavailable, Code: code, Message: text, RetryAfter: time.Second}
+		return &client.Error{StatusCode: http.StatusServiceUnavailable, Code: code, Message: text, RetryAfter: time.Second, Dormant: errors.Is(err, access.ErrDormant)}
 	}
 	if lost, ok := errors.AsType[*mail.LostPlace](err); ok {
 		return &client.Error{StatusCode: http.StatusConflict, Code: "lost_place", Message: err.Error(), Cursor: lost.Cursor}

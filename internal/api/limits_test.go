@@ -80,6 +80,7 @@ type watched struct {
 }
 
 func (w watched) Desk(mail.Person) (Desk, error) { return w, nil }
+func (w watched) WithDeparted() Desk             { return w }
 
 func (w watched) InboxOf(_ identity.Name, _ string, limit int) (messages []mail.Message, cursor string, _ error) {
 	for range min(limit, w.page) {

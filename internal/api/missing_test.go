@@ -13,6 +13,7 @@ type forgetful struct {
 }
 
 func (f forgetful) Desk(mail.Person) (Desk, error) { return f, nil }
+func (f forgetful) WithDeparted() Desk             { return f }
 
 func (f forgetful) Sent(string) (mail.Outcome, error) { return mail.Outcome{}, f.err }
 

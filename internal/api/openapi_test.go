@@ -79,6 +79,7 @@ func TestOpenAPIHasEveryField(t *testing.T) {
 type failing struct{ *fake }
 
 func (f failing) Desk(mail.Person) (Desk, error) { return f, nil }
+func (f failing) WithDeparted() Desk             { return f }
 func (f failing) Sent(id string) (mail.Outcome, error) {
 	return mail.Outcome{ID: id, To: "b", State: mail.Delivered}, f.err
 }
@@ -132,6 +133,7 @@ var (
 
 	// causesOf lists what a node can answer besides ofAnyCall.
 	causesOf = map[string][]error{
+		"signIn":             {folder.ErrNoProof, mail.ErrDiskFull},
 		"send":               ofAnOffer,
 		"startAlert":         append([]error{&mail.Busy{}, mail.ErrDiskFull, mail.ErrInDoubt, mail.ErrKeyReused}, ofMail...),
 		"alerts":             ofMail,

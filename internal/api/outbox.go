@@ -11,7 +11,7 @@ func (s *server) outbox(r *http.Request) (any, error) {
 	if err := claimOf(r).take(r.Context(), outcomePage*entryBytes); err != nil {
 		return nil, err
 	}
-	waiting, cursor, err := deskOf(r).Outbox(r.Form.Get("after"), outcomePage)
+	waiting, cursor, err := lettersOf(r).Outbox(r.Form.Get("after"), outcomePage)
 	claimOf(r).keep(len(waiting) * entryBytes)
 	return client.OutboxPage{Cursor: cursor, Messages: convert(waiting, func(w mail.Waiting) client.Waiting {
 		if w.State != mail.Pending {
@@ -27,14 +27,14 @@ func (s *server) cancel(r *http.Request) (any, error) {
 		return nil, err
 	}
 	id := r.PathValue("id")
-	outcome, err := deskOf(r).Cancel(id)
+	outcome, err := lettersOf(r).Cancel(id)
 	if err != nil {
 		outcome, err = mail.WithoutRecord(id, outcome, err)
 		return s.present(outcome), err
 	}
 	// The cancel is written, so a later error must not pass for a refusal. The answer is then the latest that is known.
 	poll(r, deskOf(r).OutcomeGrowth, func() (bool, error) {
-		latest, err := deskOf(r).Sent(id)
+		latest, err := lettersOf(r).Sent(id)
 		if err == nil {
 			outcome = latest
 		}

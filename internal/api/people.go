@@ -29,6 +29,14 @@ type deskKey struct{}
 // deskOf is the only way to mail, and only a route that a person may call has one.
 func deskOf(r *http.Request) Desk { return r.Context().Value(deskKey{}).(Desk) }
 
+// lettersOf is deskOf for following and cancelling letters. Only the node's own token may know whom a person wrote to.
+func lettersOf(r *http.Request) Desk {
+	if callerOf(r).Grant == owner {
+		return deskOf(r).WithDeparted()
+	}
+	return deskOf(r)
+}
+
 // atDesks gives those routes their desks, and the parameter that names one.
 func (s *server) atDesks(routes []route) []route {
 	for i, route := range routes {

@@ -30,8 +30,8 @@ type setup struct {
 
 // A SetupResult is what the node needs to know of its setup once that has ended.
 type SetupResult struct {
-	Restorer atomic.Pointer[access.Digest] // the token of the browser that has restored the node, if one has
-	Backup   atomic.Pointer[spare.Backup]  // the note of one that it gave as it joined
+	Token  atomic.Pointer[access.Digest] // of the browser that has joined or restored the node, if one has
+	Backup atomic.Pointer[spare.Backup]  // the note of one that it gave as it joined
 }
 
 // NewSetupServer returns the server of such a node. It does nothing for a caller who lacks the code.
@@ -59,7 +59,7 @@ func NewSetupServer(ctx context.Context, dir string, settings folder.Setup, erro
 			if inTheClear(r) {
 				u.overheard.note(access.DigestOf(u.Code), u.noteOverheard)
 			}
-			calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{Grant: owner})))
+			calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{Grant: owner, ticket: context.Background()})))
 		}
 	}), log.New(withoutHandshakes{errorLog}, "", 0))
 	server.OfferTLS(folder.OwnCertificate(dir))
@@ -132,7 +132,7 @@ func (u setup) join(r *http.Request) (any, error) {
 		err = u.noteOverheard(access.DigestOf(strings.TrimSpace(given.Token)))
 	}
 	if err == nil {
-		err = u.Finish(u.dir, m, given.Token)
+		err = u.issue(given.Token, func() error { return u.Finish(u.dir, m, given.Token) })
 	}
 	if err != nil {
 		return nil, orElse(err, http.StatusConflict, "not_added")
@@ -141,6 +141,17 @@ func (u setup) join(r *http.Request) (any, error) {
 		u.result.Backup.Store(&spare.Backup{At: time.Now(), By: "the setup link", From: hostOf(r)})
 	}
 	return client.Code{Name: string(m.Certificate.Name), Line: backup}, nil
+}
+
+// issue notes the browser's token before the step that ends the setup, since the node starts as soon as that is saved.
+func (u setup) issue(token string, end func() error) error {
+	digest := access.DigestOf(strings.TrimSpace(token))
+	earlier := u.result.Token.Swap(&digest)
+	err := end()
+	if err != nil {
+		u.result.Token.Store(earlier)
+	}
+	return err
 }
 
 func (u setup) forget(*http.Request) (any, error) {
@@ -166,12 +177,9 @@ func (u setup) restore(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}
-	token := access.DigestOf(strings.TrimSpace(given.Token))
-	earlier := u.result.Restorer.Swap(&token) // first, since the node starts as soon as it has a key
-	if err := u.Restore(u.dir, backup, given.Token); err != nil {
-		if u.result.Restorer.Store(earlier); errors.Is(err, folder.ErrHasKey) {
-			return nil, refusal(http.StatusConflict, "has_key", "%v", err)
-		}
+	if err := u.issue(given.Token, func() error { return u.Restore(u.dir, backup, given.Token) }); errors.Is(err, folder.ErrHasKey) {
+		return nil, refusal(http.StatusConflict, "has_key", "%v", err)
+	} else if err != nil {
 		return nil, orElse(err, http.StatusConflict, "not_added")
 	}
 	return client.Code{Name: string(backup.Name)}, nil

@@ -22,6 +22,7 @@ type starting struct {
 }
 
 func (s *starting) Desk(mail.Person) (Desk, error) { return s, nil }
+func (s *starting) WithDeparted() Desk             { return s }
 
 func (s *starting) AddReader(name identity.Name) error { s.reader = name; return nil }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
 
 	"harborline.example/voltmesh/internal/access"
 )
@@ -44,6 +45,39 @@ func (s *server) tokenOf(r *http.Request) (string, error) {
 	return ticket.Token, nil
 }
 
+// ticketCalls are the calls under way that a ticket has opened.
+type ticketCalls struct {
+	mu  sync.Mutex
+	all map[*context.CancelCauseFunc]access.Pass
+}
+
+// add returns a context that ends once the ticket is spent. It comes before the look at the ticket, so no trade falls between.
+func (t *ticketCalls) add(ticket access.Ticket) (_ context.Context, remove func()) {
+	life, end := context.WithCancelCause(context.Background())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.all == nil {
+		t.all = map[*context.CancelCauseFunc]access.Pass{}
+	}
+	t.all[&end] = ticket.Pass()
+	return life, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.all, &end)
+	}
+}
+
+func (t *ticketCalls) end(ticket access.Ticket) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	spent := ticket.Pass()
+	for end, pass := range t.all {
+		if pass == spent {
+			(*end)(errSpent)
+		}
+	}
+}
+
 // redeem comes after the ticket's token has been found good on this listener.
 func (s *server) redeem(r *http.Request) (any, error) {
 	ticket, ok := s.ticketOf(r)
@@ -51,7 +85,11 @@ func (s *server) redeem(r *http.Request) (any, error) {
 	if !ok || len(claim) < leastClaim {
 		return nil, badRequest("send a link's ticket in place of the token, and a random Idempotency-Key of at least %d characters", leastClaim)
 	}
-	if allowed, err := s.backend.Spend(r.Context(), ticket, claim); !allowed {
+	allowed, err := s.backend.Spend(r.Context(), ticket, claim)
+	if spent, _ := s.backend.Spent(ticket); spent { // even if that could not be stored
+		s.byTicket.end(ticket)
+	}
+	if !allowed {
 		return nil, cmp.Or(err, error(errSpent))
 	}
 	return map[string]string{"token": ticket.Token}, nil

@@ -4,30 +4,33 @@ import (
 	"cmp"
 	"crypto/rand"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/mailbox"
 )
 
 // A desk is an [api.Desk]: the node as one person sees it, or as its owner does.
 type desk struct {
 	*daemon
 	mail.Person
+	withDeparted bool
 }
 
 func (d *daemon) own() desk { return desk{daemon: d} }
 
 func (d *daemon) deskOf(name string) (hers desk, err error) {
 	err = d.read(func(now time.Duration) error { hers.Person, err = d.node.People().Find(now, name); return err })
-	return desk{d, hers.Person}, err
+	return desk{daemon: d, Person: hers.Person}, err
 }
 
 // deskOfTray needs the daemon's mutex. The desk has no name if no person has that tray.
 func (d *daemon) deskOfTray(now time.Duration, tray mail.Tray) desk {
-	if hers := (desk{d, d.people.byTray[tray]}); !tray.Personal() || hers.Tray == tray && hers.present(now) == nil {
+	if hers := (desk{daemon: d, Person: d.people.byTray[tray]}); !tray.Personal() || hers.Tray == tray && hers.present(now) == nil {
 		return hers
 	}
 	all, _ := d.node.People().All(now)
@@ -35,7 +38,7 @@ func (d *daemon) deskOfTray(now time.Duration, tray mail.Tray) desk {
 	for _, p := range all {
 		d.people.byTray[p.Tray] = p
 	}
-	return desk{d, cmp.Or(d.people.byTray[tray], mail.Person{Tray: tray})}
+	return desk{daemon: d, Person: cmp.Or(d.people.byTray[tray], mail.Person{Tray: tray})}
 }
 
 func (d *daemon) Desk(person mail.Person) (api.Desk, error) {
@@ -77,18 +80,20 @@ func (d desk) send(now time.Duration, offer mail.Offer, done func(mail.Accepted,
 	d.node.Send(now, d.signed(offer), done)
 }
 
-// foreign returns a test for the ids of letters that are somebody else's, or the porter's. The owner has those of people who have left.
+func (d desk) WithDeparted() api.Desk {
+	d.withDeparted = true
+	return d
+}
+
+// foreign returns a test for the ids of letters that are somebody else's, or the porter's.
 func (d desk) foreign(now time.Duration) func(id string) bool {
 	if d.Tray.Personal() {
 		return func(id string) bool { return letter.AuthorOf(id) != d.Tray }
 	}
-	left := map[mail.Tray]bool{}
+	authors := sync.OnceValue(func() *mailbox.Authors { return d.node.People().Authors(now) })
 	return func(id string) bool {
 		author := letter.AuthorOf(id)
-		if author.Personal() && author != mail.PorterTray && !left[author] {
-			left[author] = d.deskOfTray(now, author).Name == "" // a closed node shows no letter either
-		}
-		return author.Personal() && !left[author]
+		return author == mail.PorterTray || author.Personal() && (authors().Present(author) || !d.withDeparted && authors().Removed(author))
 	}
 }
 

@@ -37,7 +37,7 @@ type invitations struct {
 
 // startPorter has the invitations tended until ctx ends.
 func (d *daemon) startPorter(ctx context.Context) {
-	wake, tray := make(chan struct{}, 1), desk{d, mail.Person{Name: mail.Porter, Tray: mail.PorterTray}}
+	wake, tray := make(chan struct{}, 1), desk{daemon: d, Person: mail.Person{Name: mail.Porter, Tray: mail.PorterTray}}
 	d.locked(func() { d.invitations.wake = wake })
 	d.invitations.porter = invite.Porter{Host: porterHost{d}, Self: d.settings.Membership}
 	go func() {

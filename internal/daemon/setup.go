@@ -50,7 +50,7 @@ func awaitSetup(ctx context.Context, dir string, logger *log.Logger, result *api
 		if err != nil {
 			return err
 		}
-		restored := !folder.IsNew(dir) && result.Restorer.Load() == nil // by the command, whose user may have friends to add first
+		restored := !folder.IsNew(dir) && result.Token.Load() == nil // by the command, whose user may have friends to add first
 		if restored {
 			logger.Print("the node was restored: add the friends that it gained after the backup, and then restart it")
 		}

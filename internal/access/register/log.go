@@ -35,6 +35,7 @@ func (r *Register) Learn(tables *state.Store, now time.Duration, date time.Time)
 	if err != nil || next == r.cursor && !r.stale && !looks {
 		return false, err
 	}
+	r.heard = r.heard || whole
 	for _, row := range rows {
 		r.take(row, !whole && row.Born != state.Beginning)
 	}

@@ -53,6 +53,7 @@ type Register struct {
 	logged map[access.Pass]entry
 	cursor state.Cursor
 	stale  bool // something has changed that the log has not been asked about
+	heard  bool // a whole log has been read
 
 	// sinceLoss is nil unless the log is half open. It has the passes that were issued since then.
 	sinceLoss map[access.Pass]bool
@@ -142,8 +143,16 @@ func (r *Register) Spend(t access.Ticket, claim string) (allowed bool) {
 // Dormant reports whether a pass is from before the loss of a node that is half open. A friend that has yet to answer may
 // know that it is revoked.
 func (r *Register) Dormant(pass access.Pass) bool {
-	return r.sinceLoss != nil && !r.sinceLoss[pass] && r.origins[pass] != issued
+	return r.sinceLoss != nil && !r.Fresh(pass)
 }
+
+// Fresh reports whether a pass is too new for any friend to know of its revocation.
+func (r *Register) Fresh(pass access.Pass) bool {
+	return r.sinceLoss[pass] || r.origins[pass] == issued
+}
+
+// HeardAll reports whether it has learnt from a log that was whole.
+func (r *Register) HeardAll() bool { return r.heard }
 
 // Text is for the file. It is not ok before the file has been read, which it would otherwise replace with less.
 func (r *Register) Text() (_ string, ok bool) {

@@ -27,6 +27,7 @@ export interface Entry {
 
 export interface ConversationPage {
   kept: boolean;
+  partial?: boolean;
   afresh: boolean;
   entries: Entry[];
   more: boolean;

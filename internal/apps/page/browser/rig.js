@@ -41,6 +41,9 @@ export const launch = (...flags) =>
 
 export const browser = await launch("--ignore-certificate-errors");
 
+/** @param {string} node */
+export const folderOf = (node) => rig.dirs[node] ?? assert.fail(node);
+
 /**
  * Runs a command on a node, and returns what it prints.
  * @param {string} node
@@ -48,7 +51,7 @@ export const browser = await launch("--ignore-certificate-errors");
  * @param {Uint8Array} [input]
  */
 export function run(node, args, input) {
-  const running = promisify(execFile)(rig.program, ["--dir", rig.dirs[node] ?? assert.fail(node), ...args], { timeout: patience });
+  const running = promisify(execFile)(rig.program, ["--dir", folderOf(node), ...args], { timeout: patience });
   running.child.stdin?.end(input);
   return running;
 }
@@ -76,7 +79,7 @@ export async function kill(node) {
  * @param {string} node
  */
 export async function start(node, { wiped = false } = {}) {
-  const dir = rig.dirs[node] ?? assert.fail(node);
+  const dir = folderOf(node);
   if (wiped) await rm(join(dir, "data"), { recursive: true, maxRetries: 5 });
   const running = spawn(rig.program, ["run", "--dir", dir], { stdio: "ignore" });
   running.unref();

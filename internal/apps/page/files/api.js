@@ -21,6 +21,25 @@ export class Refusal extends Error {
 /** Counts this page's calls that may change the node's outgoing mail, and fires "change" when one begins. */
 export const changes = Object.assign(new EventTarget(), { begun: 0, ended: 0 });
 
+/** Fires "refused" when the node cannot yet tell whether this browser's token is in force. */
+export const dormancy = new EventTarget();
+
+/** A browser chooses a new token and keeps it before it tells the node, so that a lost answer cannot lock the owner out. */
+export function chooseToken() {
+  const token = localStorage.getItem("chosen") ?? crypto.getRandomValues(new Uint32Array(5)).join("-");
+  localStorage.setItem("chosen", token);
+  return token;
+}
+
+/** Follows the node's getting a new token, which may be the one that this browser has chosen. */
+export function dropToken() {
+  const chosen = localStorage.getItem("chosen");
+  localStorage.removeItem("chosen");
+  if (chosen) localStorage.setItem("token", chosen);
+  else localStorage.removeItem("token");
+  location.reload();
+}
+
 /** @typedef {{ body?: BodyInit, headers?: Record<string, string>, wait?: number }} Options wait is in seconds */
 
 /**
@@ -60,9 +79,10 @@ async function request(method, path, { body, headers, wait = 0 }) {
   } catch (cause) {
     throw new Error("the node does not answer", { cause });
   }
-  if (response.status === 401 && !headers?.Authorization && token === localStorage.getItem("token")) {
-    localStorage.removeItem("token"); // the node has a new one
-    location.reload();
+  if (response.status === 401 && !headers?.Authorization && token === localStorage.getItem("token")) dropToken();
+  if (answer.dormant) {
+    dormancy.dispatchEvent(new Event("refused"));
+    throw new Refusal(response, "this browser signed in before the node lost its disk", "dormant");
   }
   // The node's own words for this name a terminal command. The top of the page says what to do here.
   if (answer.code === "catching_up") throw new Refusal(response, "the node is catching up from its friends");

@@ -8,6 +8,15 @@ import { timeOf } from "./words.js";
 /** A router needs this long for a passphrase. */
 export const sealSeconds = 60;
 
+const maxBackupBytes = 1 << 20;
+
+/** @param {string} input the id of the one in which a file was chosen */
+export function readBackup(input) {
+  const file = find(input, HTMLInputElement).files?.[0];
+  if (!file || file.size > maxBackupBytes) throw new Error("this is not a backup: choose the file whose name ends in .backup");
+  return file.text();
+}
+
 /** @type {"unknown" | "asking" | "allowed" | "refused"} */
 let leave = "unknown";
 

@@ -14,6 +14,8 @@ export const book = {
   loaded: false,
   kept: false,
   gap: false,
+  /** The node is half open, so older messages wait for a friend. */
+  partial: false,
   /** How many messages no device has shown, and whether they leave room for no more. */
   unread: 0,
   full: false,
@@ -107,6 +109,7 @@ export async function followBook(changed) {
     Object.assign(book, {
       loaded: !page.more,
       kept: page.kept,
+      partial: page.partial ?? false,
       unread: page.unread,
       full: page.full,
       urgentWaiting: page.urgent_waiting ?? [],

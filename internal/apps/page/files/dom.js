@@ -1,5 +1,7 @@
 // Helpers for the document. Text enters it only as text nodes, so that no message or name can become markup.
 
+import { Refusal } from "./api.js";
+
 /**
  * Returns the element with an id, which must be of that type.
  * @template {Element} T
@@ -135,6 +137,7 @@ export function warn(topic, text, ...remedies) {
  * @param {unknown} error
  */
 export function warnOfRetry(topic, error) {
+  if (error instanceof Refusal && error.code === "dormant") return warn(topic, ""); // that has a warning of its own
   const text = `${explain(error)} Trying again…`;
   const unconnected = error instanceof Error && error.cause instanceof TypeError;
   if (!unconnected || location.protocol !== "https:") return warn(topic, text);

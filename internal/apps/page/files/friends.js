@@ -34,7 +34,8 @@ function health({ up, address, trouble, down, loss, delay_ms: delay, queued }) {
 
 /** @param {string} name */
 async function removeFriend(name) {
-  if (!confirm(`Remove ${name}? The two nodes then no longer link, and you need its card to add it again.`)) return "";
+  const waits = awaited.includes(name) ? " This node still waits for the mail that it holds, until you use Give up under This node." : "";
+  if (!confirm(`Remove ${name}? The two nodes then no longer link, and you need its card to add it again.${waits}`)) return "";
   await call("DELETE", `friends/${name}`);
   return `${name} is no longer a friend. If you keep a backup, make a new one under This node.`;
 }
@@ -42,8 +43,12 @@ async function removeFriend(name) {
 /** @type {string[]} as last shown */
 let friends = [];
 
-/** @param {Link[]} links */
-export function showLinks(links) {
+/** @type {string[]} those that the node waits for after a lost disk */
+let awaited = [];
+
+/** @param {import("../types.js").Status} status */
+export function showLinks({ friends: links, mail: { closed } }) {
+  awaited = closed?.behind ? closed.waiting_for.map(({ name }) => name) : [];
   if (links.some(({ name }) => !friends.includes(name))) attempt("friend-list", () => {}); // it may be the one that was removed
   friends = links.map(({ name }) => name);
   const rows = links.map((link) => {

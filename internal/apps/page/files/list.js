@@ -76,7 +76,8 @@ export function showList(open) {
   update(part("peers"), ...rows.sort((a, b) => b.rank - a.rank).map(peerRow));
   search.hidden = names.length === 0;
   part("no-match").hidden = rows.length > 0 || names.length === 0;
-  part("gap").hidden = !book.gap;
+  part("gap").hidden = !book.gap || book.partial;
+  part("partial").hidden = !book.partial;
   part("full").hidden = !book.full;
   const fresh = allUnread().length;
   update(part("unread"), ...(fresh > 0 ? [String(fresh)] : []));

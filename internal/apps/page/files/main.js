@@ -9,6 +9,7 @@ import { followBulletins } from "./bulletins.js";
 import { copy, offerScan } from "./codes.js";
 import { barLink, claimAddress, isOwn, mayDropToken, noteLink, signOut, wasSignedOut, whose } from "./device.js";
 import { attempt, dateSilences, explain, find, make, onSubmit, part, update, warn, warnOfRetry } from "./dom.js";
+import { showDormancy, wake } from "./dormant.js";
 import { offerDrafts } from "./drafts.js";
 import { openFriends, refreshRoute, showLinks } from "./friends.js";
 import { refreshInvitations } from "./invitations.js";
@@ -103,6 +104,7 @@ async function heedAnswers(received) {
 
 /** A hidden tab refreshes nothing, so there the conversations must tell of answers. */
 function bookChanged() {
+  wake();
   show();
   showOutbox();
   if (document.hidden && book.kept && !isPerson()) heedAnswers(heeded.received);
@@ -118,7 +120,8 @@ async function refreshOwner() {
   noteNode(status);
   showNode(status);
   showBackups(status);
-  showLinks(status.friends);
+  showDormancy(status);
+  showLinks(status);
   const names = new Set([...status.friends.map(({ name }) => name), ...book.threads.keys()]);
   update(part("names"), ...[...names].map((value) => make("option", { value })));
   await refreshSection(status).then(show).finally(refreshInvitations);

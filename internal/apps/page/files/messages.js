@@ -295,7 +295,7 @@ function showThread(follow = scrolledToEnd() && part("later").hidden === true) {
     const from = Math.max(0, Math.min(all.length - shownAtOnce, first < 0 ? Infinity : first));
     range = { from, to: all.length > from + 2 * shownAtOnce ? from + shownAtOnce : Infinity };
   }
-  part("thread-gap").hidden = !book.gap;
+  part("thread-gap").hidden = !book.gap && !book.partial;
   part("earlier").hidden = range.from === 0;
   part("later").hidden = range.to >= all.length;
   if (range.to >= all.length) range.to = Infinity;

@@ -1,8 +1,8 @@
 // Setting up a node that has not joined a network, and passing on a code that was opened at the wrong node.
 
 /** @import { Code } from "../types.js" */
-import { call, Refusal, signedIn, signIn, sleep } from "./api.js";
-import { sealSeconds } from "./backups.js";
+import { call, chooseToken, Refusal, signedIn, signIn, sleep } from "./api.js";
+import { readBackup, sealSeconds } from "./backups.js";
 import { copy, linkedHere, offerScan, showCode } from "./codes.js";
 import { attempt, find, onSubmit, part } from "./dom.js";
 import { doubleTapMs } from "./taps.js";
@@ -118,20 +118,13 @@ onSubmit("join", async () => {
  * @param {string} passphrase
  */
 function finish(path, text, passphrase) {
-  // The browser chooses its token and keeps it first, so that a lost answer cannot lock the owner out.
-  const token = localStorage.getItem("chosen") ?? crypto.getRandomValues(new Uint32Array(5)).join("-");
-  localStorage.setItem("chosen", token);
-  const body = JSON.stringify({ text, token, passphrase });
+  const body = JSON.stringify({ text, token: chooseToken(), passphrase });
   return ask("POST", path, { body, wait: sealSeconds }).catch((error) => (isWrongSecret(error) ? null : Promise.reject(error)));
 }
 
-const maxBackupBytes = 1 << 20;
-
 onSubmit("restore", async () => {
   if (!isSecure) throw new Error("a backup holds the node's key, so go on with https first");
-  const file = find("backup-file", HTMLInputElement).files?.[0];
-  if (!file || file.size > maxBackupBytes) throw new Error("this is not a backup: choose the file whose name ends in .backup");
-  const [text, passphrase] = [await file.text(), find("old-passphrase", HTMLInputElement).value];
+  const [text, passphrase] = [await readBackup("backup-file"), find("old-passphrase", HTMLInputElement).value];
   try {
     await finish("/restore", text, passphrase);
   } catch (error) {
