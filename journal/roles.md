@@ -28,6 +28,22 @@ Moving rewrites the body, so only a portion of 256 letters or 128 KiB is with a 
 On simulated links of 700 ms and 20 kbit/s, a letter takes 7.6 s to the first member, and 19 to 22 s to the second. The path's own timeout decides there.
 The 1 s of patience keeps one lost packet from sending a letter to the second member.
 
+## Whose a letter is
+
+In 0.7 a letter was always with some member, and [that sent it to dismissed, hung and full ones](bugs/f154-f159-a-roles-letter-and-its-member.md).
+
+| Option | Why, or why not |
+|---|---|
+| Hold it back in the dismissed member's queue | A study's patch. It stops the wrong peer, but all mail to that member's own name then waits behind it. |
+| Every letter begins in the role's own queue | Only reasoned. Each would be written and copied twice, and ask twice, also while the first member is well. |
+| Take it back with no record | Only reasoned. After a restart, later mail to that member would have passed its number, and it would be unknown. |
+| **It stands in a member's queue only while that is being asked, and is written back to the role's if it cannot leave** | Chosen. That is at once for a member that is dismissed or lacks room, and after the patience for a silent one. A store of 0.7 needs no step of its own. |
+
+A member that is short of room now says how much it has, since one bit would keep a short or urgent letter from a member that could store it.
+A member on 0.7 says nothing of a disk that hangs, so one that owes a verdict for 1 s and two timeouts takes no more.
+
+A failed letter in the role's own queue needed every member's refusal, which would now have been the usual case. One that has never left needs only one, as it did with its member.
+
 ## After a lost disk
 
 A letter whose later records may be lost could be with any member, so all are asked. It goes on under a new number, and that could put it behind a later letter.
@@ -41,7 +57,7 @@ A letter whose later records may be lost could be with any member, so all are as
 
 My first rules were that no member's last may be above the letter's number, and no later letter be with a member. The model broke them twice, each time with a later letter that was still on its way:
 one that was in doubt too, so all those are asked about before any goes; and one whose member then lost its history, so such a member gets none.
-A passed letter stays pending, as one that a half-open node has passed does. It could still go to a member that has nothing later, which is a known issue.
+A passed letter [goes to a member that has nothing later](bugs/ks2-a-passed-letter-to-a-role.md), if there is one.
 
 A first build made every keyed letter of a replaced clinic wait for all members. Keys with the node's stamp ended that.
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -65,38 +64,96 @@ func TestWaitingLettersToARoleOutlastTheirSendersLostDisk(t *testing.T) {
 	}
 }
 
-// passedLetter is in doubt while the first member is off, so that a later one goes to the second.
-func passedLetter(t *testing.T, seed uint64) (net *sim.Network, id string) {
-	net, ids := lettersInDoubt(t, seed, 1)
-	toEach(net.Start, "second", "third")
-	servedBy(t, net, toNurse(""), "second", 30*time.Second)
-	if seed%2 == 1 {
+// passedLetter is in doubt while the last of these members is off, so that later letters go to the others. It restarts the home for odd seeds.
+func passedLetter(t *testing.T, seed uint64, letters int, members ...identity.Name) (net *sim.Network, ids []string) {
+	net, ids = lettersInDoubt(t, seed, letters)
+	for _, member := range members[:len(members)-1] {
+		net.Start(member)
+		servedBy(t, net, toNurse(""), member, 30*time.Second)
+		net.Run(10 * time.Second)
+		net.Kill(member)
+	}
+	if toEach(net.Start, members[:len(members)-1]...); seed%2 == 1 {
 		net.Kill("home")
 		net.Start("home")
 	}
-	net.Start("first")
-	net.Run(2 * time.Minute)
-	return net, ids[0]
+	net.Run(time.Minute)
+	return net, ids
 }
 
 func TestALetterInDoubtHoldsUpNoNewMailAndGoesIfItsKeyIsRepeated(t *testing.T) {
 	for seed := range uint64(4) {
-		net, id := passedLetter(t, seed)
-		if o := stateAtHome(net, id); o.State != mail.Pending || !slices.Equal(waitsAtHome(net), []string{mail.ForTurn}) {
+		net, ids := passedLetter(t, seed, 1, nurses...)
+		appoint(t, net, 2, identity.Role{Members: nurses[:2], Former: nurses[2:]}) // every member that is left has a later letter
+		net.Start("third")
+		net.Run(2 * time.Minute)
+		if o := stateAtHome(net, ids[0]); o.State != mail.Pending || !slices.Equal(waitsAtHome(net), []string{mail.ForTurn}) {
 			t.Errorf("seed %d: it is %+v, and waits for %v", seed, o, waitsAtHome(net))
 		}
 		if seed < 2 {
 			servedBy(t, net, toNurse("000"), "first", 10*time.Second)
-		} else if net.Run(mail.DefaultDeadline); stateAtHome(net, id).Reason != mail.Expired || lettersAtClinics(net) != 1 {
-			t.Errorf("seed %d: past its deadline it is %+v", seed, stateAtHome(net, id))
+		} else if net.Run(mail.DefaultDeadline); stateAtHome(net, ids[0]).Reason != mail.Expired || lettersAtClinics(net) != 2 {
+			t.Errorf("seed %d: past its deadline it is %+v", seed, stateAtHome(net, ids[0]))
 		}
 	}
 }
 
 func TestAPassedLetterGoesToAMemberThatHasNothingLater(t *testing.T) {
-	knownissue.Expect(t, "A letter to a role can wait out its deadline after its sender's lost disk")
-	if net, id := passedLetter(t, 0); !slices.Contains(idsAt(net, "first"), id) {
-		t.Error("it has not reached the first member")
+	for seed := range uint64(8) {
+		order := [][]identity.Name{{"second", "third", "first"}, nurses}[seed/2%2]
+		net, ids := passedLetter(t, seed, []int{1, 300}[seed/4], order...)
+		net.Start(order[2])
+		for range 800 { // new mail goes on, and must not get to the last member first
+			net.Send("home", toNurse(""))
+			net.Run(50 * ms)
+		}
+		if got := idsAt(net, order[2]); len(got) < len(ids) || !slices.Equal(got[:len(ids)], ids) {
+			t.Errorf("seed %d: %s has %d letters; the others wait for %v", seed, order[2], len(got), waitsAtHome(net))
+		}
+		if net.Run(10 * time.Second); lettersAtClinics(net) != len(ids)+802 {
+			t.Errorf("seed %d: %d letters have arrived", seed, lettersAtClinics(net))
+		}
+	}
+}
+
+// The home's image has a letter with the second member, and one to that member's own name behind it.
+func TestALetterThatGoesBackToItsRoleOnAnImageArrivesOnce(t *testing.T) {
+	for seed := range uint64(3) {
+		net := townOfClinics(t, sim.Options{Seed: seed, Check: true}, 5*ms, 10_000)
+		net.IgnoreOutcomes("home")
+		appoint(t, net, 1, identity.Role{Members: []identity.Name{"second", "first"}})
+		net.Pause("second")
+		net.Send("home", toNurse(""))
+		net.Send("home", offer("second", 10))
+		net.Run(200 * ms)
+		net.Snapshot("home")
+		net.Kill("mast")
+		net.Resume("second")
+		net.Run(time.Minute)
+		appoint(t, net, 2, identity.Role{Members: []identity.Name{"first", "second"}})
+		toEach(net.Kill, "home", "hub")
+		net.RollbackImage("home")
+		net.Start("mast")
+		net.Run(time.Minute)
+		net.Start("home")
+		if net.Run(time.Minute); len(net.Inbox("first")) != 0 || len(net.Inbox("second")) != 2 {
+			t.Errorf("seed %d: the first has %d, and the second %d", seed, len(net.Inbox("first")), len(net.Inbox("second")))
+		}
+	}
+}
+
+func TestALostDiskThatLostNothingMakesNoKeyWaitForEveryMember(t *testing.T) {
+	net := townWithNurse(t, 0)
+	servedBy(t, net, toNurse("a"), "first", 10*time.Second)
+	net.Run(10 * time.Second)
+	net.Kill("home")
+	net.Wipe("home")
+	net.Start("home")
+	net.Run(time.Minute)
+	net.Kill("first")
+	servedBy(t, net, toNurse("b"), "second", 30*time.Second)
+	if net.Send("home", toNurse("a")); net.RunUntil(time.Minute, func() bool { return lettersAtClinics(net) != 2 }) {
+		t.Error("the repeat has arrived")
 	}
 }
 

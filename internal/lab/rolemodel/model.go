@@ -3,7 +3,7 @@
 //
 // Each member's rules are those of mailmodel. Here it takes a letter that is above its last, unless it knows or has barred the
 // key, or has lost history since the letter left. Whatever was sent may arrive at any later time, or never, and any member
-// may seem silent at any moment. The sender may lose its disk, also with the latest records at its friends.
+// may seem silent or full at any moment, and one may be dismissed. The sender may lose its disk, also with the latest records at its friends.
 // It may instead go back to an image, of which no friend tells it. That run leaves out what the limit of an image allows: its roll
 // call waits for every member, and nothing is on its way meanwhile.
 package rolemodel
@@ -21,16 +21,20 @@ type rule int
 const (
 	onlyUnsent     rule = iota + 1 // a letter that has left does not move
 	moveTogether                   // those that can move do so in one batch, and a new one joins them
+	backInPlace                    // one that goes back to the role keeps its place there, whatever its number
+	onlyPresent                    // none leaves for a member that is dismissed
 	stayTied                       // one that a member never took, as it lost history, does not move
 	noteFirst                      // a letter leaves only once a friend has the note of that
 	pollLostKeys                   // a key of which the first try may be lost needs every member's bar
 	pollInDoubt                    // so does a letter of which later records may be lost
-	heedLasts                      // that one is not sent again if a member has taken a higher number
-	heedLostLasts                  // nor if its member takes a lost letter after the poll, or loses history
-	heedTaken                      // nor if a later one in doubt has arrived, which is asked first
-	yieldToLater                   // nor once a later letter is with a member
-	callRoll                       // after a start, every member is heard before a letter moves or leaves
+	heedLasts                      // that one does not go to a member that has taken a higher number, or a lost one above its place
+	heedLostLasts                  // nor to one that takes a lost letter after the poll, or loses history
+	heedTaken                      // nor to one that has a later letter in doubt, which is asked about first
+	yieldToLater                   // nor to one that a later letter has been handed to
+	stayPassed                     // and it does not move on if there is such a member
+	callRoll                       // after a start, every member is heard before a letter moves, leaves or expires
 	stayIfPassed                   // and one does not move if its member's last shows that it has left
+	pollIfPassed                   // or needs every member's bar, if it has gone back to the role meanwhile
 	barFirst                       // a member that only lacks a letter may still get it
 	heedEnds                       // a message that a member has refused for good goes to no other
 	distrustLosses                 // the bar of a member that has lost history does not show that such a letter never arrived
@@ -41,6 +45,7 @@ const (
 	twice        = "two members take one message"
 	outOfOrder   = "a member takes a message after a later one"
 	falseExpired = "a message is both expired and taken"
+	wrongHands   = "a letter leaves for a member that is dismissed"
 )
 
 const (
@@ -53,9 +58,12 @@ const (
 
 // A letter is what the sender's log has under one number. Number 0 is none.
 type letter struct {
-	key, with                                                uint8
-	doubtedAs                                                uint8 // the number under which it was in doubt, before it was sent again
-	there, left, tied, astray, doubted, passed, lapsed, done bool
+	key, with                                        uint8
+	place                                            uint8 // its first number, which matters only after an image
+	doubtedAs                                        uint8 // the number under which it was in doubt, before it was sent again
+	passed                                           uint8 // a bit for each member that may have a later letter, if this one is in doubt
+	stoodAs                                          uint8 // the number that it had for a member that was not yet heard
+	there, left, tied, astray, doubted, lapsed, done bool
 }
 
 type log [1 + numbers]letter
@@ -84,6 +92,7 @@ type state struct {
 	blind     bool
 	lost      bool
 	unheard   uint8 // a bit for each member that the roll call waits for
+	dismissed uint8 // likewise
 	lapsedOne bool
 	expired   uint8
 
@@ -98,6 +107,7 @@ type run struct {
 	image       bool // the sender's loss is a return to one
 	memberLoses bool // the first one, and its history with its disk
 	lapses      bool // one letter may run out or be cancelled
+	changes     bool // the role may lose a member
 }
 
 type model struct {
@@ -138,28 +148,57 @@ func (s *state) copy() {
 	}
 }
 
-// line returns the pending letters that can move, and those in the role's own queue. Those in doubt keep their order, at its head.
+// line returns the pending letters that can move, and those in the role's own queue, which are in the order of their offers.
 func (m *model) line(s *state) (handed, waiting []uint8) {
 	for n := uint8(1); n <= s.made; n++ {
 		switch l := s.log[n]; {
-		case !s.log.pending(n), l.passed:
+		case !s.log.pending(n):
 		case l.with == nobody:
 			waiting = append(waiting, n)
 		case (!l.left || m.without == onlyUnsent) && !l.tied:
 			handed = append(handed, n)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b uint8) int { return cmp.Compare(s.turns[s.log[a].key], s.turns[s.log[b].key]) })
+	if m.without != backInPlace {
+		slices.SortStableFunc(waiting, func(a, b uint8) int { return cmp.Compare(s.turns[s.log[a].key], s.turns[s.log[b].key]) })
+	}
 	return handed, waiting
 }
 
-// hand writes a letter again, for a member.
-func (s *state) hand(n, to uint8) {
+// hand writes a letter again, for a member or the role's own queue.
+func (m *model) hand(s *state, n, to uint8) {
 	l := s.log[n]
+	next := letter{key: l.key, with: to, place: l.place, doubtedAs: l.doubtedAs, tied: l.passed != 0 && m.without != stayPassed}
 	if l.doubted {
-		l.doubtedAs = n
+		next.doubtedAs = n
 	}
-	s.write(letter{key: l.key, with: to, doubtedAs: l.doubtedAs})
+	if s.unheard&(1<<l.with) != 0 {
+		next.stoodAs = n
+	}
+	if s.write(next); to != nobody && m.without != yieldToLater {
+		s.pass(l.key, to)
+	}
+}
+
+// pass keeps the letters in doubt that came before a message from a member.
+func (s *state) pass(key, member uint8) {
+	for n := range s.log {
+		if l := &s.log[n]; l.doubted && s.turns[l.key] < s.turns[key] {
+			l.passed |= 1 << member
+		}
+	}
+}
+
+// mayJoin reports whether a letter may go to a member, given those that can still move. One that cannot move follows none of them.
+func (s *state) mayJoin(l letter, to uint8, handed []uint8) bool {
+	if len(handed) == 0 {
+		return true
+	}
+	first := s.log[handed[0]]
+	if l.passed != 0 {
+		return s.turns[l.key] < s.turns[first.key]
+	}
+	return to == first.with
 }
 
 // anyInDoubt reports whether some member may still have a letter from before the loss.
@@ -170,14 +209,6 @@ func (s *state) anyInDoubt() bool {
 		}
 	}
 	return false
-}
-
-// passDoubted lets later letters go, so that they need not wait for a member that is off.
-func (s *state) passDoubted() {
-	for n := range s.log {
-		l := &s.log[n]
-		l.passed = l.doubted
-	}
 }
 
 // hear takes a member's last, in a roll call. One that the log lacks shows the image, and the sender catches up.
@@ -191,6 +222,11 @@ func (m *model) hear(s *state, member uint8) {
 	for n := range last + 1 {
 		if l := &s.log[n]; l.there && l.with == member && m.without != stayIfPassed {
 			l.left = true
+		}
+	}
+	for n := range s.log {
+		if l := &s.log[n]; l.stoodAs != 0 && l.stoodAs <= last && s.log[l.stoodAs].with == member && m.without != pollIfPassed {
+			l.astray = true
 		}
 	}
 }
@@ -217,27 +253,41 @@ func (m *model) steps(s state) {
 		with = s.log[handed[0]].with
 	}
 	for key := range uint8(messages) {
-		step(room > 0 && !s.log.has(key) && (key == 0 || s.turns[0] != 0), func(s *state) {
-			l := letter{key: key, with: with, astray: s.blind && m.without != pollLostKeys}
-			if l.astray || len(waiting) > 0 {
-				l.with = nobody
+		for _, with := range [...]uint8{with, nobody} {
+			step(room > 0 && !s.log.has(key) && (key == 0 || s.turns[0] != 0) && (with != nobody || len(handed) > 0), func(s *state) {
+				l := letter{key: key, with: with, astray: s.blind && m.without != pollLostKeys}
+				if m.image {
+					l.place = s.made + 1
+				}
+				if l.astray || len(waiting) > 0 {
+					l.with = nobody
+				}
+				s.offers++
+				s.turns[key] = s.offers
+				s.write(l)
+			})
+		}
+	}
+	for to := range uint8(members + 1) {
+		step(len(handed) > 0 && room >= len(handed) && to != s.log[append(handed, 0)[0]].with && (s.unheard == 0 || to == nobody), func(s *state) {
+			for _, n := range handed {
+				m.hand(s, n, to)
 			}
-			s.offers++
-			s.turns[key] = s.offers
-			s.write(l)
 		})
 	}
-	step(len(handed) > 0 && room >= len(handed) && s.unheard == 0, func(s *state) {
-		for _, n := range handed {
-			s.hand(n, 1-s.log[n].with)
+	for _, n := range waiting { // later mail may pass the letters in doubt, so that it need not wait for a member that is off
+		l := s.log[n]
+		for to := range uint8(members) {
+			ready := room > 0 && s.unheard == 0 && !l.astray && !(l.doubted && s.anyInDoubt()) && l.passed&(1<<to) == 0
+			step(ready && s.mayJoin(l, to, handed), func(s *state) { m.hand(s, n, to) })
 		}
-	})
-	first := s.log[append(waiting, 0)[0]]
-	step(first.there && room > 0 && !first.astray && !(first.doubted && s.anyInDoubt()), func(s *state) { s.hand(waiting[0], with) })
-	step(first.doubted && m.without != yieldToLater, (*state).passDoubted)
-	step(first.doubted && m.without == yieldToLater && len(waiting) > 1 && room > 0 && !s.log[append(waiting, 0, 0)[1]].astray, func(s *state) { s.hand(waiting[1], with) })
+		if !l.doubted {
+			break
+		}
+	}
 	for member := range uint8(members) {
 		step(s.unheard&(1<<member) != 0, func(s *state) { m.hear(s, member) })
+		step(m.changes && s.dismissed == 0, func(s *state) { s.dismissed = 1 << member })
 	}
 	step(true, (*state).copy)
 	step(m.senderLoses && !s.lost, func(s *state) { s.parted = true })
@@ -279,7 +329,8 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		if l.doubtedAs != 0 {
 			previous = max(previous, to.last)
 		}
-		step((previous == 0 || previous == to.last || s.log[previous].left) && !l.lapsed && !l.left && !outrun && s.unheard == 0, func(s *state) {
+		present := s.dismissed&(1<<l.with) == 0 || m.without == onlyPresent
+		step((previous == 0 || previous == to.last || s.log[previous].left) && !l.lapsed && !l.left && !outrun && s.unheard == 0 && present, func(s *state) {
 			if s.log[n].left = true; m.without != noteFirst {
 				s.copy()
 			}
@@ -293,13 +344,11 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		})
 		return
 	}
-	all, ended, passed := true, false, false
+	all, ended, passed := true, false, uint8(0)
 	for i, to := range s.members {
 		step(to.knows&key != 0, func(s *state) {
-			s.log[n].done = true
-			for before := range s.log {
-				b := &s.log[before]
-				b.passed = b.passed || b.doubted && s.turns[b.key] < s.turns[l.key] && m.without != heedTaken
+			if s.log[n].done = true; m.without != heedTaken {
+				s.pass(l.key, uint8(i))
 			}
 		})
 		upTo := s.made
@@ -309,12 +358,14 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		step(to.knows&key == 0, func(s *state) { s.members[i].bars[l.key] = max(to.bars[l.key], upTo) })
 		barred := to.bars[l.key] >= upTo || m.without == barFirst
 		ended = ended || to.bars[l.key] == forGood && m.without != heedEnds
-		passed = passed || l.doubted && to.last > n && m.without != heedLasts
+		if l.doubted && (to.last > n || m.image && to.last > l.place && !s.log[to.last].there) && m.without != heedLasts {
+			passed |= 1 << i
+		}
 		all = all && barred && to.knows&key == 0 && (!l.doubted || to.era == 0 || m.without == distrustLosses)
 	}
-	step(all && l.lapsed, expire)
+	step(l.lapsed && (all || ended && !l.astray && !l.doubted && s.unheard == 0), expire) // one refusal will do for a letter that has never left
 	step(ended && !l.lapsed, func(s *state) { s.log[n].lapsed = true })
-	step(all && !ended && !l.lapsed, func(s *state) { s.log[n].astray, s.log[n].passed = false, l.passed || passed })
+	step(all && !ended && !l.lapsed, func(s *state) { s.log[n].astray, s.log[n].passed = false, l.passed|passed })
 }
 
 func (m *model) lose(s *state) {
@@ -329,6 +380,11 @@ func (m *model) lose(s *state) {
 
 // judge allows what mail to one node does too: a key arrives again once both ends have lost every record of it.
 func judge(before, s *state) (broken string) {
+	for n, b := range s.bodies {
+		if b.sent && b != before.bodies[n] && s.dismissed&(1<<b.to) != 0 {
+			return wrongHands
+		}
+	}
 	for i, to := range s.members {
 		was, other := before.members[i], s.members[1-i]
 		forgotten := s.blind && s.offers > 1 && s.members[0].era > 0

@@ -11,6 +11,8 @@ func TestTheRulesHoldAndEachIsNeeded(t *testing.T) {
 	long.Test(t)
 	for _, r := range []run{
 		{senderLoses: true, lapses: true}, {memberLoses: true, lapses: true}, {senderLoses: true, memberLoses: true},
+		{changes: true, memberLoses: true, lapses: true}, {without: onlyPresent, changes: true}, {without: backInPlace, senderLoses: true},
+		{without: stayPassed, senderLoses: true}, {without: pollIfPassed, senderLoses: true, image: true},
 		{without: onlyUnsent}, {without: moveTogether}, {without: stayTied, memberLoses: true},
 		{without: noteFirst, senderLoses: true}, {without: pollLostKeys, senderLoses: true}, {without: pollInDoubt, senderLoses: true},
 		{without: heedLasts, senderLoses: true}, {without: heedLostLasts, senderLoses: true}, {without: heedTaken, senderLoses: true},
@@ -19,7 +21,7 @@ func TestTheRulesHoldAndEachIsNeeded(t *testing.T) {
 		{without: barFirst, senderLoses: true},
 		{without: heedEnds, senderLoses: true, lapses: true}, {without: distrustLosses, senderLoses: true, memberLoses: true},
 	} {
-		states, broken := r.check(23)
+		states, broken := r.check(25)
 		if t.Logf("%+v: %d states. %s", r, states, broken); (broken == "") != (r.without == 0) || broken == explore.TableFull {
 			t.Fail()
 		}

@@ -45,7 +45,7 @@ var (
 	largestRequest = Request{Serial: Serials - 1, More: true, Far: flow.MostFar, Era: 1<<62 - 1, Oldest: longest(1).Mark, Heard: longest(2), Items: []Item{{
 		Number: longest(3), Tag: Tag{1}, Previous: longest(2).Mark, Urgent: true, Left: MostLeft, Age: 30 * mail.MaxDeadline, Size: mail.MaxBody, Index: 1, Piece: make([]byte, PieceSize),
 	}}}
-	someAnswer = Answer{Full: true, NoSpace: true, Crowded: true, Shut: longest(7).Mark, Blank: longest(8), Lost: longest(9).Mark, Era: 3, EraAge: time.Second, Clock: ClockStarts, Last: longest(1), Proof: 2, Position: Position(longest(3).Mark), Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
+	someAnswer = Answer{Full: true, NoSpace: true, Space: Space{MaxContent - 1, MaxContent}, Crowded: true, Shut: longest(7).Mark, Blank: longest(8), Lost: longest(9).Mark, Era: 3, EraAge: time.Second, Clock: ClockStarts, Last: longest(1), Proof: 2, Position: Position(longest(3).Mark), Share: flow.Share{Now: 13 << 20, Lasting: 9}, Acks: []uint32{Serials - 1, 0, 7, 5}, Reports: []Report{
 		{Number: longest(1).Mark, Verdict: Taken}, {Number: longest(4).Mark, Verdict: OtherEra, Asked: 2, NeverTaken: true, Receipt: longest(9)},
 		{Number: longest(5).Mark, Verdict: Stopped, Refusal: longest(6), Alone: true}, {Number: longest(7).Mark, Verdict: Missing, Held: Pieces{1<<64 - 1, 1 << 22}},
 	}}

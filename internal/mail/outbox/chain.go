@@ -9,14 +9,20 @@ type chain struct {
 	swept, round *message
 }
 
-func (c *chain) push(m *message) {
-	m.chain, m.before, m.after = c, c.last, nil
-	if c.last == nil {
+func (c *chain) push(m *message) { c.insert(m, nil) }
+
+// insert puts a letter before another, or last if that is nil.
+func (c *chain) insert(m, next *message) {
+	if m.chain, m.after = c, next; next == nil {
+		m.before, c.last = c.last, m
+	} else {
+		m.before, next.before = next.before, m
+	}
+	if c.letters++; m.before == nil {
 		c.first = m
 	} else {
-		c.last.after = m
+		m.before.after = m
 	}
-	c.last, c.letters = m, c.letters+1
 }
 
 func (c *chain) remove(m *message) {

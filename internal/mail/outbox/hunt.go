@@ -1,34 +1,44 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A hunt finds the member that takes a role's letters. They begin with the first, and so cost no more than other mail while
-// that answers. Once it has been silent for a moment, they go to the first of the others that has answered a probe.
+// A hunt finds the member that takes a role's letters. A letter belongs to the role until it leaves, and waits in the role's own queue.
+// It is handed to a member's queue only for as long as it takes to ask that member and to leave, and is taken back if it cannot.
+// So it holds up no mail to that member's own name, and follows each change of the role.
 //
-// The letters that can still move are all with one member, and move in one batch. So they keep their order at every member,
-// wherever a crash cuts the log. They are a portion at most, and the rest wait behind them in the role's own queue.
+// A new letter that has none ahead of it is handed to the first member as it is written, unless something speaks against that. So
+// it costs no more than other mail. Otherwise all members are probed, and the first that can store it gets it.
+//
+// The letters that are handed are all with one member, and move in one batch. So they keep their order at every member,
+// wherever a crash cuts the log. They are a portion at most.
 type hunt struct {
 	o    *Outbox
 	role identity.Name
 
-	member identity.Name // or "" before any letter is with one
+	member identity.Name // the last that was handed a free letter, or ""
 	handed []*message    // the free letters that are with it
+	tied   []*message    // those that were handed to the only member that they can go to, and have yet to leave
 
 	probes   []*Query
-	silentAt time.Duration // since when the member has taken no mail, or 0
+	silentAt time.Duration // since when the next letter has waited for members that hesitate, or 0
 	movedAt  time.Duration
 	moves    int // since a letter last left
 
-	roll    rollCall
-	polls   []*poll
-	revival revival
+	roll     rollCall
+	recalled []stand
+	polls    []*poll
+	only     map[*message]identity.Name // the member of each letter that a poll has tied
+	revival  revival
 }
 
 const (
@@ -46,7 +56,7 @@ func (h *hunt) members() []identity.Name {
 
 func (h *hunt) over() bool {
 	q := h.o.queueOf(h.role)
-	return len(h.handed)+len(h.probes)+len(h.polls)+len(h.roll.letters) == 0 && (q == nil || q.empty() && q.outrun.letters == 0)
+	return len(h.handed)+len(h.tied)+len(h.probes)+len(h.polls)+len(h.roll.letters) == 0 && (q == nil || q.empty() && q.outrun.letters == 0)
 }
 
 // firstWaiting is the next letter in the role's own queue, or nil.
@@ -57,36 +67,67 @@ func (h *hunt) firstWaiting() *message {
 	return nil
 }
 
-// nextToHand is nil if the next letter must wait for a poll.
-func (h *hunt) nextToHand() *message {
-	if m := h.nextRevived(); len(h.revival.letters) > 0 {
-		return m
+// nextByPlace returns the letter that another goes ahead of in a role's own queue, or nil. One that is taken back has a new number.
+func (q *queue) nextByPlace(m *message) (next *message) {
+	if last := q.open.last; last != nil && m.place().Less(last.place()) {
+		for next = q.open.first; next.place().Less(m.place()); {
+			next = next.after
+		}
 	}
-	if m := h.firstWaiting(); m != nil && m.role != "" && m.posting == free {
-		return m
-	}
-	return nil
+	return next
 }
 
-// room is how much more the member may be handed.
+// inTurn returns the letters that may go next: one that was in doubt, and one that was not. See revive.go.
+func (h *hunt) inTurn() (letters []*message) {
+	revived, m := h.nextRevived(), h.firstWaiting()
+	if revived != nil && (m == nil || revived.place().Less(m.place())) {
+		letters = append(letters, revived)
+	}
+	if m != nil && m.role != "" && m.posting <= tied {
+		letters = append(letters, m)
+	}
+	return letters
+}
+
+// wantOf counts a letter as urgent if it would keep one that is from the same portion.
+func (h *hunt) wantOf(m *message) want {
+	w := want{size: m.size}
+	if q := m.to.queue; m.to.name != h.role {
+		w.urgent = !q.urgentTo.Less(m.number)
+	} else if !q.urgentTo.None() {
+		for left := wholePortion; m != nil && !w.urgent && !left.usedUp(); m, left = m.after, left.less(m) {
+			w.urgent = m.urgent
+		}
+	}
+	return w
+}
+
+// room is how much more may be handed to members.
 func (h *hunt) room() portion {
 	left := wholePortion
-	for _, m := range h.handed {
-		left = left.less(m)
+	for _, letters := range [...][]*message{h.handed, h.tied} {
+		for _, m := range letters {
+			left = left.less(m)
+		}
 	}
 	return left
 }
 
 // firstStop is the name in whose queue a new letter that is free belongs.
-func (h *hunt) firstStop() identity.Name {
+func (h *hunt) firstStop(now time.Duration, offer *mail.Offer) identity.Name {
 	members := h.members()
-	switch h.dropGone(); {
-	case len(members) == 0 || h.firstWaiting() != nil || len(h.revival.letters) > 0 || h.room().usedUp():
+	if h.dropGone(); len(members) == 0 || h.firstWaiting() != nil || len(h.revival.letters) > 0 || h.room().usedUp() ||
+		len(h.roll.letters) > 0 || mayRepeat(offer) && h.needsRoll() {
 		return h.role
-	case len(h.handed) > 0:
-		return h.member
 	}
-	return members[0]
+	to := members[0]
+	if len(h.handed) > 0 {
+		to = h.member
+	}
+	if !slices.Contains(members, to) || !h.o.queueOf(to).takes(now, want{offer.Size(), offer.Urgent}) {
+		return h.role
+	}
+	return to
 }
 
 func (h *hunt) add(m *message) {
@@ -109,8 +150,10 @@ func (m *message) movable() bool {
 }
 
 // reachedOnAnImage reports whether a letter that has not left may be among those that its member has taken: see rollcall.go.
-func (m *message) reachedOnAnImage() bool {
-	return !m.to.last.Less(m.number) && m.to.last.Term == m.number.Term
+func (m *message) reachedOnAnImage() bool { return m.to.reached(m.number) }
+
+func (d *destination) reached(number mark.Mark) bool {
+	return !d.last.Less(number) && d.last.Term == number.Term
 }
 
 // dropGone lets go of the letters that can move no more. Those before one that has left stay too, or they could come back behind it.
@@ -122,63 +165,78 @@ func (h *hunt) dropGone() {
 		}
 	}
 	h.handed = slices.DeleteFunc(h.handed, func(m *message) bool { return !m.movable() })
+	h.tied = slices.DeleteFunc(h.tied, func(m *message) bool { return !m.pending() || m.left || m.standing != inPlace })
 }
 
 func (h *hunt) advance(now time.Duration) (next time.Duration) {
 	h.advancePolls(now)
-	next = h.advanceRevival(now)
 	h.dropGone()
-	members := h.members()
-	h.handOut(now, members)
 	if ends, calling := h.advanceRoll(now); calling {
-		return min(next, ends)
+		if len(h.handed) > 0 && h.handed[len(h.handed)-1].after != nil { // mail to the member's own name does not wait for the call
+			h.move(now, h.role)
+		}
+		return ends
 	}
-	return min(next, h.seek(now, members))
+	members := h.members()
+	if len(h.handed) > 0 {
+		if next = h.seek(now, members); len(h.handed) > 0 {
+			return min(next, h.handOut(now, members))
+		}
+	}
+	if next = h.handOut(now, members); len(h.handed) > 0 {
+		return min(next, h.seek(now, members))
+	}
+	return next
 }
 
-// seek moves the handed letters if another member would serve them better.
-func (h *hunt) seek(now time.Duration, members []identity.Name) (next time.Duration) {
-	if len(h.handed) == 0 {
-		h.silentAt = 0
-		h.endProbes()
-		return wire.Never
+// dismiss takes the handed letters back from one that is no member any more.
+func (h *hunt) dismiss(now time.Duration) {
+	if h.dropGone(); len(h.handed) > 0 && !slices.Contains(h.members(), h.member) {
+		h.move(now, h.role)
 	}
-	rank := slices.Index(members, h.member)
-	from, others := h.movedAt, members[:max(rank, 0)] // an earlier member that is back gets its place again
-	if rank >= 0 && takesMail(h.o.queueOf(h.member)) {
+}
+
+// seek moves the handed letters if their member does not take them, or an earlier one is back.
+func (h *hunt) seek(now time.Duration, members []identity.Name) (next time.Duration) {
+	q, w, rank := h.o.queueOf(h.member), h.wantOf(h.handed[0]), slices.Index(members, h.member)
+	to, due, others := h.member, h.movedAt+h.patience(), members[:max(rank, 0)]
+	if rank >= 0 && q.takes(now, w) {
 		h.silentAt = 0
 	} else {
-		if h.silentAt == 0 {
-			h.silentAt = now
+		h.silentAt = cmp.Or(h.silentAt, now)
+		to, due, others = h.role, h.silentAt+h.patience(), members
+		if !q.hasRoomFor(w) && h.moves == 0 {
+			due = now
 		}
-		from, others = h.silentAt, slices.DeleteFunc(members, func(name identity.Name) bool { return name == h.member })
 	}
-	h.probe(now, others, h.handed[0], maillog.Small)
-	if due := from + h.patience(); now < due {
+	if len(h.revival.letters) == 0 { // those may need any member
+		members = others
+	}
+	if h.probe(now, members, h.handed[0], maillog.Small); now < due {
 		return due
 	}
-	if i := slices.IndexFunc(h.probes, func(p *Query) bool { return p.answered && takesMail(p.message.to.queue) }); i >= 0 {
-		h.move(now, h.probes[i].To)
+	serves := func(p *Query) bool {
+		return p.answered && slices.Contains(others, p.To) && p.message.to.queue.takes(now, w) && !h.spoils(h.handed[0], p.To)
 	}
-	if q := h.o.queueOf(h.member); h.holdsBack(now, q) && h.silentAt != 0 {
-		return h.silentAt + 2*h.patience()
-	} else if q.lacksRoom() {
-		h.o.queues.Hasten(q, now)
+	if i := slices.IndexFunc(h.probes, serves); i >= 0 {
+		to = h.probes[i].To
+	}
+	if to != h.member {
+		h.move(now, to)
 	}
 	return wire.Never
 }
 
 func (h *hunt) patience() time.Duration { return memberPatience << min(h.moves, mostDoublings) }
 
-// holdsBack reports whether no letter may leave yet for a member that has no room, since it would have to stay there. If the others
-// are no better, one goes all the same, as it may fit.
-func (h *hunt) holdsBack(now time.Duration, q *queue) bool {
-	return q.lacksRoom() && len(h.handed) > 0 && q.to.name == h.member && (h.silentAt == 0 || now < h.silentAt+2*h.patience())
+// lets reports whether a letter that has not left may do so now, for the member that it is with.
+func (h *hunt) lets(now time.Duration, m *message) bool {
+	q := m.to.queue
+	if len(h.handed) == 0 || m.number.Less(h.handed[0].number) || !m.movable() { // it can go to no other
+		return true
+	}
+	return q.hasRoomFor(h.wantOf(m)) && !q.owesVerdict(now)
 }
-
-func takesMail(q *queue) bool { return !q.path.Silent() && !q.lacksRoom() && !q.claimant.waits() }
-
-func (q *queue) lacksRoom() bool { return q.full || q.noSpace }
 
 // probe has just those members asked for an answer, in that order. It writes a note on that letter.
 func (h *hunt) probe(now time.Duration, members []identity.Name, m *message, need maillog.Need) {
@@ -190,7 +248,8 @@ func (h *hunt) probe(now time.Duration, members []identity.Name, m *message, nee
 	}
 	number := h.o.log.Append(now, m.encodePosting()).Mark // a query needs a number that no letter has
 	for _, name := range members {
-		h.probes = append(h.probes, h.o.askPromptly(now, name, number))
+		p := h.o.askPromptly(now, name, number)
+		p.message.probe, h.probes = true, append(h.probes, p)
 	}
 }
 
@@ -199,7 +258,7 @@ func (h *hunt) endProbes() {
 	h.probes = nil
 }
 
-// move takes the handed letters to another member, unless the disk has no room to write them again.
+// move takes the handed letters to another member or back to the role, unless the disk has no room to write them again.
 func (h *hunt) move(now time.Duration, to identity.Name) {
 	o, size := h.o, 0
 	bodies := make([][]byte, len(h.handed))
@@ -211,54 +270,121 @@ func (h *hunt) move(now time.Duration, to identity.Name) {
 	if !o.log.Room(maillog.Small, size) || o.stopping {
 		return
 	}
-	h.endProbes()
 	for _, m := range h.handed {
 		o.unbind(now, m)
+		h.recall(m)
 	}
 	for i, m := range h.handed {
 		if i > 0 {
 			o.log.Join()
 		}
-		h.hand(now, m, bodies[i], to)
+		h.hand(now, m, bodies[i], to, free)
 	}
-	h.member, h.silentAt, h.movedAt, h.moves = to, 0, now, h.moves+1
-}
-
-// handOut fills the member's portion from the role's own queue.
-func (h *hunt) handOut(now time.Duration, members []identity.Name) {
-	o, m := h.o, h.nextToHand()
-	if m == nil || len(members) == 0 || o.stopping {
+	if h.movedAt, h.moves = now, h.moves+1; to == h.role {
+		h.member, h.handed = "", nil
 		return
 	}
-	if len(h.handed) == 0 && !slices.Contains(members, h.member) {
-		h.member = members[0]
-	}
+	h.endProbes()
+	h.member, h.silentAt = to, 0
+}
+
+// handOut hands the members letters from the role's own queue, and returns when it may have more to do.
+func (h *hunt) handOut(now time.Duration, members []identity.Name) (next time.Duration) {
+	o := h.o
 	// The first may use the reserve, as nothing else frees their room.
-	for left, need := h.room(), maillog.Small; m != nil && !left.usedUp(); m = h.nextToHand() {
-		if len(h.handed) > 0 {
+	for left, need := h.room(), maillog.Small; !left.usedUp() && !o.stopping; {
+		m, to, next := h.nextToHand(now, members)
+		if len(h.handed)+len(h.tied) > 0 {
 			need = maillog.Ordinary
 		}
-		if !o.log.Room(need, m.cost) {
-			return
+		if m == nil || !o.log.Room(need, m.cost) {
+			return next
 		}
 		body := o.body(m)
 		if len(body)+len(m.trailer) != m.size { // the store has broken
-			return
+			break
 		}
-		h.hand(now, m, body, h.member)
-		h.handed, left = append(h.handed, m), left.less(m)
+		if left = left.less(m); h.mustStay(m) {
+			h.hand(now, m, body, to, tied)
+			h.tied = append(h.tied, m)
+			continue
+		}
+		if h.hand(now, m, body, to, free); len(h.handed) == 0 {
+			h.member, h.silentAt, h.movedAt = to, 0, now
+		}
+		h.handed = append(h.handed, m)
 	}
+	return wire.Never
 }
 
-// hand writes a letter again, for a member. The record that it had is then an earlier twin.
-func (h *hunt) hand(now time.Duration, m *message, body []byte, to identity.Name) {
+// nextToHand returns a letter and its member, or else when to look again.
+func (h *hunt) nextToHand(now time.Duration, members []identity.Name) (_ *message, to identity.Name, next time.Duration) {
+	letters, next := h.inTurn(), wire.Never
+	if len(h.handed) == 0 && (len(letters) == 0 || len(members) == 0) {
+		h.endProbes()
+		h.silentAt = 0
+	}
+	for _, m := range letters {
+		to, at := h.choose(now, m, members)
+		if to != "" {
+			return m, to, wire.Never
+		}
+		next = min(next, at)
+	}
+	return nil, "", next
+}
+
+// choose returns the member for a letter in turn, or else when to look again.
+func (h *hunt) choose(now time.Duration, m *message, members []identity.Name) (to identity.Name, next time.Duration) {
+	w, next := h.wantOf(m), wire.Never
+	serves := func(q *queue) bool {
+		at := h.passesAt(now, m, q.to.name, q.takes(now, w))
+		if now < at {
+			next = min(next, at)
+		}
+		return at <= now
+	}
+	q, stays := h.o.queueOf(h.member), h.mustStay(m)
+	switch {
+	case stays && len(h.handed) > 0 && h.handed[0].place().Less(m.place()): // they could move in behind it
+		return "", next
+	case stays:
+	case q != nil && slices.Contains(members, h.member) && (len(h.handed) > 0 || q.path.JustAcked(now)) && serves(q):
+		return h.member, next
+	case len(h.handed) > 0:
+		return "", next
+	}
+	h.probe(now, members, m, maillog.Small)
+	var hesitant, kept bool // some earlier member is
+	for _, p := range h.probes {
+		switch q := p.message.to.queue; {
+		case !h.mayGoTo(m, p.To), p.answered && !q.hasRoomFor(w):
+		case !p.answered && !q.hesitates(now): // its answer is not yet late
+			return "", next
+		case !serves(q):
+			hesitant, kept, h.silentAt = true, kept || q.takes(now, w), cmp.Or(h.silentAt, now)
+		case kept && h.spoils(m, p.To):
+		case hesitant && !stays && now < h.silentAt+memberPatience:
+			return "", min(next, h.silentAt+memberPatience)
+		default:
+			return p.To, next
+		}
+	}
+	return "", next
+}
+
+// hand writes a letter again, for a member or the role's own queue. The record that it had is then an earlier twin.
+func (h *hunt) hand(now time.Duration, m *message, body []byte, to identity.Name, p posting) {
 	o, was := h.o, m.number
 	o.lineup.places[m] = m.place()
 	o.dequeue(now, m)
-	m.to, m.trailer, m.posting = o.destination(to), m.trailer.WithRole(h.role), free
+	delete(h.only, m)
+	m.to, m.trailer, m.posting = o.destination(to), m.trailer.WithRole(h.role), p
 	m.number, m.size, m.era = none, len(body)+len(m.trailer), o.earliestEra(m.to)
 	o.queue(m.to).prompt = true
 	o.number(now, m, body, nil)
-	o.repeatPurge(now, was, body)
-	m.to.queue.tryAgain(now)
+	if o.repeatPurge(now, was, body); to != h.role {
+		h.revival.pass(to, m.place())
+		m.to.queue.tryAgain(now)
+	}
 }

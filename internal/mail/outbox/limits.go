@@ -93,7 +93,7 @@ func (l *limits) admit(now time.Duration, offer *mail.Offer) error {
 	if err := l.roomFor(offer); err != nil {
 		return err
 	}
-	if first, _ := l.o.roles.route(offer); first.to != offer.To {
+	if first, _ := l.o.roles.route(now, offer); first.to != offer.To {
 		offer = new(*offer)
 		offer.To = first.to
 	}

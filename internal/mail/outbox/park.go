@@ -30,7 +30,7 @@ func (p *parked) park(now time.Duration, q *queue) bool {
 	}
 	q.parkAt = now + parkAfter
 	for m := q.cancelled.first; m != nil; m = m.after {
-		if m.left {
+		if m.left || m.probe && q.o.roles.seeks(q.to.name) {
 			return false
 		}
 	}

@@ -84,7 +84,7 @@ func (l *lineup) placeInDoubt(m *message) bool {
 // cancelPassed is for a destination with a new last. If the log has lost that, it may be a later letter of anybody's.
 func (q *queue) cancelPassed(now time.Duration) {
 	o, last := q.o, q.to.last.Mark
-	if !o.log.Past.Unseen(last) {
+	if o.roles.hearReached(q.to); !o.log.Past.Unseen(last) {
 		return
 	}
 	o.roles.hearLost(q.to)

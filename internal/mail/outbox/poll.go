@@ -12,6 +12,7 @@ import (
 
 // A poll asks every member of a role, and every former one, about a letter in the role's own queue. One member is enough to
 // show that the letter has arrived, but it takes all to show that it has not. It is then free, or expired if it has failed.
+// One that has failed while it was free has never left, so one member's refusal is enough, as it is for a letter that is handed.
 type poll struct {
 	letter  *message
 	failed  bool // as the poll began
@@ -57,7 +58,7 @@ func (h *hunt) advancePolls(now time.Duration) {
 		if !p.outdated(names) && !p.conclude(now, h, someRevoked) {
 			return false
 		}
-		h.revival.stalledAt = 0
+		h.revival.keptAt = nil
 		for _, b := range p.ballots {
 			o.withdrawAll(b.bar, b.end)
 		}
@@ -78,7 +79,7 @@ func (h *hunt) advancePolls(now time.Duration) {
 
 func newPoll(now time.Duration, o *Outbox, m *message, names []identity.Name) *poll {
 	p := &poll{letter: m, failed: !m.pending(), ballots: make([]ballot, len(names))}
-	if m.posting != doubted {
+	if m.posting != doubted && m.posting != free {
 		m.posting = astray
 	}
 	// The bar is above all the numbers that the letter has had, and does not cover the other query.
@@ -137,8 +138,14 @@ func (b ballot) complete(failed bool) bool {
 	return b.answer == hasBarred || b.answer == mayHaveHad
 }
 
-func (p *poll) anyAnswered() bool {
-	return slices.ContainsFunc(p.ballots, func(b ballot) bool { return b.end.answered })
+// refusedUnsent reports whether a letter that has failed and never left needs no further answers. A first member that is revoked
+// would have had it, and refuses nothing, so nobody waits for the others then.
+func (p *poll) refusedUnsent(h *hunt) bool {
+	role, _ := h.o.Self.Notices.Role(h.role)
+	refused := func(b ballot) bool { return b.answer == hasBarred && b.end.verdict == letter.Refused }
+	inReach := func(b ballot) bool { return !b.end.message.to.queue.path.Silent() }
+	return p.failed && p.letter.posting == free && (len(h.roll.letters) == 0 && slices.ContainsFunc(p.ballots, refused) ||
+		len(role.Members) > 0 && h.o.Self.Notices.Revoked(role.Members[0]) && !slices.ContainsFunc(p.ballots, inReach))
 }
 
 // conclude reports whether the answers were enough.
@@ -149,14 +156,18 @@ func (p *poll) conclude(now time.Duration, h *hunt, someRevoked bool) bool {
 	case !o.log.Room(maillog.Small, 0):
 		return false
 	case taker >= 0:
-		h.passUpTo(m.place())
+		h.revival.pass(p.ballots[taker].bar.To, m.place())
 		p.settle(now, o, letter.Taken, p.ballots[taker].bar.message.to)
 	case !p.failed && some(ballot.ended): // it repeats a message that had failed
 		o.timetable.lapse(now, m)
+	case p.refusedUnsent(h):
+		p.settle(now, o, letter.Refused, m.to)
 	case some(func(b ballot) bool { return !b.complete(p.failed) }):
 		return false
 	case some(func(b ballot) bool { return b.answer == mayHaveHad || b.end.verdict == letter.Unknown }), m.left && someRevoked:
-		h.passUpTo(m.place())
+		for _, b := range p.ballots {
+			h.revival.pass(b.bar.To, m.place())
+		}
 		p.settle(now, o, letter.Unknown, m.to)
 	case p.failed:
 		p.settle(now, o, letter.Refused, m.to)

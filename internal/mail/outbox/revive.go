@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,34 +13,54 @@ import (
 // A revival has the letters to a role that were in doubt as the outbox opened. They wait in the role's own queue as outrun ones do.
 // Once every member has refused all of them, they go on under new numbers, ahead of later mail.
 //
-// A new number would let a letter arrive after a later one. So it stays outrun if a later one may have reached a member, and waits
-// for its deadline, a cancel or a repeat of its key. New mail does pass it while a member is off, as that is when a role is needed.
+// New mail passes them while a member is off, as that is when a role is needed. But order holds only at each member, so a letter
+// can still go to one that no later letter may have reached: a clear one. If there is none, the letter waits for its deadline, a
+// cancel or a repeat of its key.
 type revival struct {
-	letters   []*message    // that may yet go, by place
-	asked     int           // so many of the first are settled or barred
-	stalledAt time.Duration // when a member first answered a poll since one last ended, or 0
+	letters []*message                      // that may yet go, by place
+	asked   int                             // so many of the first are settled or barred
+	passed  map[identity.Name]mark.Mark     // the latest place that may have gone to each member
+	keptAt  map[identity.Name]time.Duration // since when later mail has been kept from each clear one, while the revival got no further
 }
 
-// revivalPatience is how long new mail waits for the other members, once one has answered.
+// revivalPatience is how long new mail waits for the other members, before it goes to a clear one.
 const revivalPatience = 5 * time.Second
 
-// passUpTo gives up the letters up to that place.
-func (h *hunt) passUpTo(place mark.Mark) {
-	r := &h.revival
-	for len(r.letters) > 0 && !place.Less(h.o.lineup.placeOf(r.letters[0])) {
-		r.letters, r.asked = r.letters[1:], max(0, r.asked-1)
+// pass notes that the letter with that place may reach a member.
+func (r *revival) pass(member identity.Name, place mark.Mark) {
+	if len(r.letters) == 0 {
+		return
 	}
+	if r.passed == nil {
+		r.passed = map[identity.Name]mark.Mark{}
+	}
+	r.passed[member] = mark.Max(r.passed[member], place)
 }
 
-// yieldTo takes a replayed letter that is not in doubt. It has passed the earlier ones if it is with a member. If it is not, it goes
-// after all those in doubt, so none of them may be later.
-func (h *hunt) yieldTo(m *message) {
-	r, lineup := &h.revival, &h.o.lineup
-	if m.address().member() != "" {
-		h.passUpTo(lineup.placeOf(m))
-	} else if len(r.letters) > 0 && lineup.placeOf(m).Less(lineup.placeOf(r.letters[len(r.letters)-1])) {
-		*r = revival{}
+// isClear reports whether no later letter may have reached a member. A lost number has no order with those that a letter got by moving.
+func (h *hunt) isClear(m *message, member identity.Name) bool {
+	place, last := h.o.lineup.placeOf(m), h.o.roles.lasts[member]
+	return !place.Less(h.revival.passed[member]) && !m.number.Less(last) && !(place.Less(last) && h.o.log.Past.Unseen(last))
+}
+
+// mayGoTo takes a letter in turn.
+func (h *hunt) mayGoTo(m *message, member identity.Name) bool {
+	switch m.posting {
+	case barred:
+		return h.isClear(m, member)
+	case tied:
+		return h.only[m] == member
 	}
+	return true
+}
+
+// mustStay reports whether there is a member that a letter in turn must not move on to.
+func (h *hunt) mustStay(m *message) bool {
+	if m.posting == free {
+		return false
+	}
+	names, _ := h.polled()
+	return m.posting == tied || slices.ContainsFunc(names, func(name identity.Name) bool { return !h.isClear(m, name) })
 }
 
 // nextRevived returns the first letter in doubt, if that may be handed to a member now.
@@ -51,34 +72,37 @@ func (h *hunt) nextRevived() *message {
 	if len(r.letters) == 0 || r.asked < len(r.letters) {
 		return nil
 	}
-	names, _ := h.polled()
-	for ; len(r.letters) > 0; r.letters, r.asked = r.letters[1:], r.asked-1 {
+	members := h.members()
+	for ; len(r.letters) > 0; r.letters, r.asked, r.keptAt = r.letters[1:], r.asked-1, nil {
 		m := r.letters[0]
-		tookLater := func(name identity.Name) bool { return m.number.Less(h.o.roles.lasts[name]) }
-		if m.pending() && m.posting == barred && !slices.ContainsFunc(names, tookLater) {
+		clear := func(name identity.Name) bool { return h.isClear(m, name) }
+		if m.pending() && m.posting == barred && (len(members) == 0 || slices.ContainsFunc(members, clear)) {
 			return m
 		}
 	}
 	return nil
 }
 
-// advanceRevival lets later letters pass if a member keeps them waiting.
-func (h *hunt) advanceRevival(now time.Duration) (next time.Duration) {
+// spoils reports whether a letter would keep one in doubt from that member.
+func (h *hunt) spoils(m *message, member identity.Name) bool {
+	letters := h.revival.letters
+	return len(letters) > 0 && m.posting != barred && h.o.lineup.placeOf(letters[0]).Less(m.place()) && h.isClear(letters[len(letters)-1], member)
+}
+
+// passesAt is when a letter in turn may go to a member, as things stand. It takes whether that member would take it.
+func (h *hunt) passesAt(now time.Duration, m *message, member identity.Name, takes bool) time.Duration {
 	r := &h.revival
-	if len(r.letters) == 0 || r.asked == len(r.letters) {
+	switch {
+	case !takes:
+		delete(r.keptAt, member)
 		return wire.Never
+	case !h.spoils(m, member):
+		return now
+	case r.keptAt == nil:
+		r.keptAt = map[identity.Name]time.Duration{}
 	}
-	if r.stalledAt == 0 && slices.ContainsFunc(h.polls, (*poll).anyAnswered) {
-		r.stalledAt = now
-	}
-	if later := h.firstWaiting(); r.stalledAt == 0 || later == nil || later.posting != free {
-		return wire.Never
-	}
-	if due := r.stalledAt + revivalPatience; now < due {
-		return due
-	}
-	*r = revival{}
-	return wire.Never
+	r.keptAt[member] = cmp.Or(r.keptAt[member], now)
+	return r.keptAt[member] + revivalPatience
 }
 
 // givesNewPlace reports whether a repeat of its key may put an outrun letter behind all others. One that may yet go keeps its place.

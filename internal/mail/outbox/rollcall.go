@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/wire"
@@ -35,9 +36,44 @@ const (
 
 // callRoll is for a letter from an earlier run, or one whose key may have had a first try there.
 func (s *switchboard) callRoll(m *message) {
-	h := s.hunt(m.role)
-	if names, _ := h.polled(); slices.ContainsFunc(names, s.uncalled) {
+	if h := s.hunt(m.role); h.needsRoll() {
 		h.roll.letters = append(h.roll.letters, m)
+	}
+}
+
+func mayRepeat(offer *mail.Offer) bool { return offer.IdempotencyKey != "" && !offer.NewKey }
+
+func (h *hunt) needsRoll() bool {
+	names, _ := h.polled()
+	return len(names) > 1 && slices.ContainsFunc(names, h.o.roles.uncalled)
+}
+
+// A stand is the number that a letter from an earlier run had for a member, until it was taken back.
+type stand struct {
+	*message
+	member identity.Name
+	was    mark.Mark
+}
+
+// recall is for a handed letter that is about to get a new number.
+func (h *hunt) recall(m *message) {
+	if h.o.roles.unheard(h.member) && !h.o.log.Fresh(m.number) {
+		h.recalled = append(h.recalled, stand{m, h.member, m.number})
+	}
+}
+
+// hearReached takes a member's new last. If this log did not send that letter, those that stood before it may have arrived too.
+func (s *switchboard) hearReached(d *destination) {
+	for _, h := range s.hunts {
+		h.recalled = slices.DeleteFunc(h.recalled, func(r stand) bool { return !r.pending() })
+		for _, r := range h.recalled {
+			if r.member != d.name || !d.reached(r.was) || r.to.name != h.role {
+				continue
+			}
+			if last := s.o.catalog.withNumber(d.last.Mark); last == nil || last.final == nil && !last.left {
+				r.posting = astray
+			}
+		}
 	}
 }
 
@@ -115,10 +151,10 @@ func (h *hunt) advanceRoll(now time.Duration) (next time.Duration, calling bool)
 // askRoll returns when the call ends, as things stand.
 func (h *hunt) askRoll(now time.Duration, names []identity.Name) (ends time.Duration) {
 	o, r := h.o, &h.roll
-	for len(r.letters) > 0 && !r.letters[0].pending() {
+	for len(r.letters) > 0 && r.letters[0].final != nil {
 		r.letters = r.letters[1:]
 	}
-	if len(r.letters) == 0 || len(names) < 2 || !slices.ContainsFunc(names, o.roles.uncalled) {
+	if len(r.letters) == 0 || !h.needsRoll() {
 		return now
 	}
 	if h.probe(now, names, r.letters[0], maillog.Last); len(h.probes) == 0 { // the disk is full, and only outcomes can make room
@@ -126,7 +162,8 @@ func (h *hunt) askRoll(now time.Duration, names []identity.Name) (ends time.Dura
 	}
 	r.began = cmp.Or(r.began, now)
 	wouldServe := func(p *Query) bool {
-		return p.answered && slices.Contains(h.members(), p.To) && !p.message.to.queue.claimant.waits()
+		with := func(m *message) bool { return m.to.name == p.To } // a former member keeps the letters that have left
+		return p.answered && !p.message.to.queue.claimant.waits() && (slices.Contains(h.members(), p.To) || slices.ContainsFunc(r.letters, with))
 	}
 	if r.ends == 0 && !slices.ContainsFunc(h.probes, wouldServe) {
 		return wire.Never

@@ -38,7 +38,7 @@ func (q *queue) sweepOn(now time.Duration, c *chain, letters int) (asked bool) {
 	for _, next := range [...]**message{&c.swept, &c.round} {
 		for n := 0; *next != nil && n < letters; *next, n = (*next).after, n+1 {
 			m := *next
-			held := m.asking == askAcked || m.asking == notAsking && (m.decided() || m.cancelled() || m.acked.Missing(m.size) < 0)
+			held := m.asking == askAcked || m.asking == notAsking && (m.decided() || c == &q.cancelled || m.cancelled() || m.acked.Missing(m.size) < 0)
 			if held && now >= m.heardAt+patience {
 				asked = true
 				q.o.ask(now, m)
@@ -52,6 +52,7 @@ func (q *queue) sweepOn(now time.Duration, c *chain, letters int) (asked bool) {
 // So it doubles with each round trip, as fast as the path allows, and ends where the verdicts do.
 func (o *Outbox) answered(now time.Duration, m *message) {
 	q := m.to.queue
+	q.fitness.decided(now, m)
 	q.sweeps, q.sweepAt = 0, min(q.sweepAt, now+leastSweep)
 	if m.asking != notAsking {
 		q.sweepOn(now, m.chain, 2)

@@ -102,7 +102,7 @@ class Limits:
         if is_(*STUCK) and any(start < f["e"] and self.was_passed(m, f, letters) for f in at_src):
             return "Passed while half open"
         if is_(*STUCK, "RO3") and m.role and any(start < f["e"] and self.members_had_later_mail(m, f, t, letters) for f in at_src):
-            return "A letter to a role can wait out its deadline after its sender's lost disk"
+            return "A letter in doubt goes to no member that has had later mail"  # docs/roles.md
         if is_("B6/T4/T2", "RO3") and m.role and self.losses_at(m.src, 0, t) and any(
                 x.role and x.src == m.src and x.start <= m.start and x.settled > t and x.tries[0]["key"] and not x.tries[0].get("stamp") for x in letters.values()):
             return "After the sender has lost its disk, a key with no stamp waits for every member"
@@ -123,7 +123,8 @@ class Limits:
         return any(x["n"] == loss["n"] and x["did"] == "add" and loss["s"] < x["e"] and x["s"] < until for x in self.by["tenancy"])
 
     def members_had_later_mail(self, m: Letter, loss: dict, until: float, letters: dict) -> bool:
-        return any(x.src == m.src and x.to in self.by["setup"][0]["members"] and loss["s"] < x.end and m.start < x.start < until for x in letters.values())
+        later = {x.to for x in letters.values() if x.src == m.src and loss["s"] < x.end and m.start < x.start < until}
+        return set(self.by["setup"][0]["members"]) - {m.src} <= later
 
     def couriers_of(self, m: Letter) -> set[str]:
         """Those that its sender may have used, and those to which they pass it."""
