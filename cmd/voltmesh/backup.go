@@ -65,7 +65,8 @@ func restoreCommand() *cobra.Command {
 			note("- Get its certificate again: \"voltmesh init %s\" prints the same request as before.", backup.Name)
 		}
 		note("- Add any friend that it gained after the backup and that no other can reach. The rest come back by themselves.")
-		note("- Check the addresses in %s, and make sure that the old machine never runs again.", folder.SettingsFile)
+		note("- Check the addresses in %s, and make again what was changed there since, such as a forward.", folder.SettingsFile)
+		note("- Make sure that the old machine never runs again.")
 		return nil
 	})))
 }

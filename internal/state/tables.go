@@ -43,4 +43,6 @@ const (
 	Backups
 	// Logbook has a dated line for each message that has left the inbox or has an outcome.
 	Logbook
+	// Forwards has their names, so that a restore can say which its backup lacks.
+	Forwards
 )

@@ -52,7 +52,7 @@ type Backup struct {
 	Notices string            `json:"notices,omitempty"`
 	// Registered says that the node kept a register by then, so it knows of all that was revoked since.
 	Registered bool `json:"registered,omitempty"`
-	// Removed are the names that the owner had removed by then. The log's copies may still have them as friends.
+	// Removed has a name once for each time that the owner had removed it by then. The log's copies may still have them as friends.
 	Removed []string `json:"removed,omitempty"`
 
 	Name    identity.Name `json:"-"`
@@ -72,7 +72,8 @@ func NewBackup(dir string) (Backup, error) {
 			return err
 		}
 		b.Name, b.Friends, b.Registered = s.name, len(s.friends), registerKnowsAll(dir)
-		b.Removed, _ = removedNames(dir) // a failing disk is no reason to go without a backup
+		removed, _ := readRemovals(dir) // a failing disk is no reason to go without a backup
+		b.Removed = strings.Fields(removed)
 		for _, name := range backupFiles {
 			text, err := ReadText(filepath.Join(dir, name))
 			if err == nil {
@@ -283,7 +284,7 @@ func (b Backup) restore(dir string, files []string, prepare func() error) error 
 		}
 	}
 	if slices.Contains(lacking, SettingsFile) {
-		if err := Save(filepath.Join(dir, oldFriendsFile), strings.Join(b.Removed, "\n")); err != nil {
+		if err := restoreRemovals(dir, b.Removed); err != nil {
 			return err
 		}
 	}

@@ -167,12 +167,14 @@ type Rates struct{ Nominal, Cap *int }
 // AddFriend adds the card's owner to the friend list and returns the entry. If the friend is there already, it takes
 // the card's address and the rates, each only if it is given.
 func AddFriend(dir string, card identity.Card, rates Rates) (Friend, error) {
-	return addFriend(dir, card, rates, func(old, given string) string { return cmp.Or(given, old) })
+	return addFriend(dir, card, rates, keepUnlessGiven, (*identity.Notices).Overrule)
 }
+
+func keepUnlessGiven(old, given string) string { return cmp.Or(given, old) }
 
 // AddInvitedFriend is for a card that the owner has not seen. A friend gains its addresses, and keeps the old ones that fit.
 func AddInvitedFriend(dir string, card identity.Card) (Friend, error) {
-	return addFriend(dir, card, Rates{}, mergeAddresses)
+	return addFriend(dir, card, Rates{}, mergeAddresses, (*identity.Notices).Overrule)
 }
 
 // mergeAddresses gives room first to radios, which only the owner can put back, then to those given, then to the latest of the rest.
@@ -191,7 +193,7 @@ func mergeAddresses(old, given string) string {
 	return strings.Join(kept, " ")
 }
 
-func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, given string) string) (friend Friend, err error) {
+func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, given string) string, barred func(*identity.Notices, identity.Certificate) bool) (friend Friend, err error) {
 	friend = Friend{Certificate: card.Membership.Certificate, Notice: card.Membership.Notice, Delegation: card.Membership.Delegation}
 	if friend.Address, err = ParseFriendAddress(card.Address); err != nil {
 		return friend, err
@@ -208,7 +210,7 @@ func addFriend(dir string, card identity.Card, rates Rates, addresses func(old, 
 		withCard.Friends = append(slices.Clip(n.Friends), friend)
 		if notices, _ := withCard.Notices(dir); notices.ShutsOut(friend.Certificate) {
 			return fmt.Errorf("the volunteer who enrolled %s has been withdrawn, and had not listed it: its owner must give that card to the authority", friend.Certificate.Name)
-		} else if notices.Overrule(friend.Certificate) {
+		} else if barred(notices, friend.Certificate) {
 			return fmt.Errorf("the keys on this card have lost the name %s: ask for the card of its new node", friend.Certificate.Name)
 		}
 		text := s.text

@@ -36,11 +36,15 @@ func RemoveOldInvitations(dir string) {
 // Removals says how often each name has been removed.
 func Removals(dir string) (map[identity.Name]int, error) {
 	text, err := readRemovals(dir)
+	return countNames(text), err
+}
+
+func countNames(text string) map[identity.Name]int {
 	counts := map[identity.Name]int{}
 	for name := range strings.FieldsSeq(text) {
 		counts[identity.Name(name)]++
 	}
-	return counts, err
+	return counts
 }
 
 // NoteWithdrawal counts as a removal of the name.
