@@ -35,6 +35,9 @@ func (n *Node) MayLackAlerts() bool { return n.mail.MayLackAlerts() }
 // MayHaveLostAlert reports whether an id may be that of a letter of such an alert.
 func (n *Node) MayHaveLostAlert(id string) bool { return n.mail.MayHaveLostAlert(id) }
 
+// IsOwnAlert reports whether a message of the inbox is from an alert whose list has the node's own name.
+func (n *Node) IsOwnAlert(id string) bool { return n.mail.IsOwnAlert(id) }
+
 // AlertTraces returns what is left of the latest alerts that it has forgotten.
 func (n *Node) AlertTraces(now time.Duration) ([]mail.AlertTrace, error) {
 	return n.mail.AlertTraces(now)

@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/tally"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -63,4 +65,83 @@ func TestTheLatestAnswerCountsWhenAFriendThatWasGivenUpReturns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAskerOnItsOwnListHasNotWrittenByAsking(t *testing.T) {
+	net, counter := settled(t, 1, grid(2)...), new(tally.Counter)
+	office := nth(0)
+	question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: []identity.Name{office}, Fields: mail.Fields{Ask: []string{"Safe", "Help"}}}
+	news := mail.Alert{ID: "news", Key: "news", Deadline: time.Hour, Names: question.Names}
+	net.IgnoreInbox(office, true)
+	stands := func(want tally.Standing, step func(*node.Node, time.Duration)) {
+		t.Helper()
+		net.Do(office, step)
+		net.Run(10 * time.Second)
+		net.Do(office, func(n *node.Node, now time.Duration) {
+			if answers, err := counter.Answers(n, now, question); answers.Standing(office) != want {
+				t.Errorf("the office stands as %+v, %v", answers.Standing(office), err)
+			}
+		})
+	}
+	stands(tally.Standing{}, func(n *node.Node, now time.Duration) { n.StartAlert(now, question, func(mail.AlertState, error) {}) })
+	stands(tally.Standing{Choice: "Safe"}, func(n *node.Node, now time.Duration) {
+		id, _ := n.IDOf(now, *question.Offer(office))
+		n.Send(now, mail.Offer{To: office, Fields: mail.Fields{ReplyTo: id}, Body: []byte("Safe"), Deadline: time.Hour}, func(mail.Accepted, error) {})
+	})
+	stands(tally.Standing{Choice: "Safe"}, func(n *node.Node, now time.Duration) { n.StartAlert(now, news, func(mail.AlertState, error) {}) })
+	stands(tally.Standing{Choice: "Safe", WroteSince: true}, func(n *node.Node, now time.Duration) {
+		n.Send(now, mail.Offer{To: office, Body: []byte("the roof is gone"), Deadline: time.Hour}, func(mail.Accepted, error) {})
+	})
+}
+
+func TestAnswersStayWhileTheirQuestionIsAtFriendsThatWereGivenUp(t *testing.T) {
+	const office, mast, pier, shop, home identity.Name = "office", "mast", "pier", "shop", "home"
+	var links []sim.Link
+	for _, friend := range []identity.Name{mast, pier, shop} {
+		links = append(links, cable(office, friend, 5*ms, 1000), cable(home, friend, 5*ms, 1000))
+	}
+	net, counter := settled(t, 1, links...), new(tally.Counter)
+	question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: []identity.Name{home}, Fields: mail.Fields{Ask: []string{"Safe", "Help"}}}
+	net.IgnoreInbox(office, true)
+	acknowledge := func(from identity.Name, offer mail.Offer) {
+		net.Send(from, offer)
+		net.Run(8 * time.Second) // too short for the office to copy the question again
+		net.Do(office, func(n *node.Node, now time.Duration) {
+			messages, cursor, err := n.Inbox(now, "", 100)
+			if err != nil || len(messages) == 0 || counter.Count(n, now, nil) != nil {
+				t.Fatal("it cannot count", err)
+			}
+			n.Ack(now, cursor, func(error) {})
+		})
+		net.Run(time.Second)
+	}
+	net.Kill(shop)
+	net.Run(time.Minute)
+	net.Do(office, func(n *node.Node, now time.Duration) { n.StartAlert(now, question, func(mail.AlertState, error) {}) })
+	net.Run(time.Minute)
+	net.Kill(mast)
+	net.Kill(pier)
+	net.Start(shop)
+	acknowledge(home, mail.Offer{To: office, Fields: mail.Fields{ReplyTo: net.Inbox(home)[0].ID}, Body: []byte("Help")})
+
+	net.Kill(office)
+	net.Wipe(office)
+	net.Start(office)
+	net.Run(time.Minute)
+	if err := errors.Join(net.GiveUp(office, mast), net.GiveUp(office, pier)); err != nil {
+		t.Fatal(err)
+	}
+	counter = new(tally.Counter)
+	if net.Run(time.Minute); len(net.Node(office).Questions()) > 0 {
+		t.Fatal("the question is not away")
+	}
+	acknowledge(shop, mail.Offer{To: office, Body: []byte("we have 40 beds")})
+	net.Start(mast)
+	net.Start(pier)
+	net.Run(2 * time.Minute)
+	net.Do(office, func(n *node.Node, now time.Duration) {
+		if answers, err := counter.Answers(n, now, question); answers.Of(home) != "Help" {
+			t.Errorf("the tally has %q, %v", answers.Of(home), err)
+		}
+	})
 }

@@ -77,6 +77,9 @@ func (c *Counter) enter(n *node.Node, now time.Duration, questions mail.Question
 
 // read takes a message of the inbox. A node answers once, so what its people write is never its answer.
 func (c *Counter) read(n *node.Node, now time.Duration, questions mail.Questions, m *mail.Message) {
+	if n.IsOwnAlert(m.ID) { // it is no word of how the asker is
+		return
+	}
 	r, choice := reply{from: m.From, to: m.ReplyTo, turn: mark.OfEntry(m.Turn)}, noChoice
 	if text := bytes.TrimSpace(m.Body); len(text) <= longestAnswer {
 		r.text = string(text)
@@ -194,8 +197,13 @@ func (c *Counter) save(n *node.Node, now time.Duration, questions mail.Questions
 }
 
 // dropUnneeded drops the sheets of alerts that the node has forgotten. They need no tombstones: if one comes back, so may its alert.
+// After a loss, an alert that is missing may only be away, unless the node has counted for it since.
 func dropUnneeded(n *node.Node, now time.Duration, questions mail.Questions) {
-	kept := map[book]bool{orphans: n.MayLackAlerts(), words: true}
+	tables, err := n.State(now)
+	if err != nil {
+		return
+	}
+	kept, counted := map[book]bool{orphans: n.MayLackAlerts(), words: true}, map[book]bool{}
 	for i := range questions {
 		for _, b := range booksOf(&questions[i]) {
 			kept[b] = true
@@ -204,7 +212,12 @@ func dropUnneeded(n *node.Node, now time.Duration, questions mail.Questions) {
 	var unneeded []state.Key
 	rows, _ := n.Rows(now, keyOf(book(""))) // what is left now goes with a later sheet
 	for _, row := range rows {
-		if p := page(row.Name); !kept[p.book()] {
+		if row.At.Term == tables.Head().Term {
+			counted[page(row.Name).book()] = true
+		}
+	}
+	for _, row := range rows {
+		if p := page(row.Name); !kept[p.book()] && (counted[p.book()] || !n.MayLackAlerts()) {
 			unneeded = append(unneeded, keyOf(p))
 		}
 	}

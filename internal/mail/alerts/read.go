@@ -61,6 +61,12 @@ func (s *Sender) LacksLetter(id string) bool {
 	return own && tag.Keyed() && s.door.Find(tag.Key()) == nil
 }
 
+// IsToSelf reports whether an id is that of an alert's letter to the node itself.
+func (s *Sender) IsToSelf(id string) bool {
+	_, tag, own := letter.ParseID(s.name, id)
+	return own && tag.Keyed() && !s.Since(s.name, tag.Key()).None()
+}
+
 // noted reports whether an alert's end or cancel can be shown. Before its deadline, a lost disk must not undo that.
 func (s *Sender) noted(now time.Duration, a *alert, note mark.Mark) bool {
 	return !note.None() && (s.log.Reached(maillog.Confirmed, note) || s.log.Reached(maillog.Durable, note) && (note != a.cancelled || a.due <= s.log.Clock(now)))
