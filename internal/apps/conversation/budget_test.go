@@ -95,7 +95,7 @@ func (w *town) importLines(count int, kind client.EntryKind) {
 				if kind == client.EntrySent {
 					later = []client.Entry{{Kind: client.EntryOutcome, State: client.Delivered}}
 				}
-				if _, err := i.Line(now, Turn{1, uint64(1e6 + n), 0}, e, later); err != nil {
+				if err := i.Line(now, Turn{1, uint64(1e6 + n), 0}, e, later, &Packs{}); err != nil {
 					w.Fatal(err)
 				}
 			}
@@ -151,14 +151,14 @@ func TestAnImportedHistoryMayCountAsMoreThanAPageCanHave(t *testing.T) {
 		w.must(func(b *Book, now time.Duration, done func(error)) {
 			i, _ := w.shelf.Import(now, w.tray)
 			count++
-			takes, err := i.Line(now, Turn{Place: count}, client.Entry{Kind: client.EntryReceived, ID: fmt.Sprint(count), With: "farm", Body: make([]byte, 60_000)}, nil)
-			taken.Bytes += takes.Bytes
+			err := i.Line(now, Turn{Place: count}, client.Entry{Kind: client.EntryReceived, ID: fmt.Sprint(count), With: "farm", Body: make([]byte, 60_000)}, nil, &Packs{})
+			taken = b.imported()
 			done(err)
 		})
 	}
 	w.must(func(_ *Book, now time.Duration, done func(error)) {
 		i, _ := w.shelf.Import(now, w.tray)
-		done(i.Finish(now, Settings{Allowance: taken}))
+		done(i.Finish(now, Settings{}))
 	})
 	w.wait(time.Second)
 	if b := w.shelf.books[w.tray]; b.gap || len(b.lines) != int(count) {
@@ -169,6 +169,11 @@ func TestAnImportedHistoryMayCountAsMoreThanAPageCanHave(t *testing.T) {
 func TestTheLinesFollowTheMemory(t *testing.T) {
 	w := newTown(t, sim.Options{Memory: 1 << 20}, clinic)
 	w.importLines(5000, client.EntryReceived)
+	w.must(func(b *Book, now time.Duration, done func(error)) { // so they count like lines that came later
+		w.boot.Commit(now, state.Change{Drop: []state.Key{b.setting(allowanceRow)}}, done)
+		w.shelf.Forget(w.tray)
+		w.shelf.book(w.tray)
+	})
 	w.wait(time.Minute)
 	w.restart()
 	if entries := w.read("").Entries; len(entries) > 1<<19/receivedMemory+1 || len(entries) < 1000 || entries[0].Kind != client.EntryGap || w.shelf.tables.Len(w.tray, &state.Table{ID: state.Lines}) != len(entries)-1 {
@@ -198,4 +203,16 @@ func BenchmarkTheFirstPage(b *testing.B) {
 		w.must(func(book *Book, now time.Duration, done func(error)) { _, err := book.Read(now, ""); done(err) })
 	}
 	b.Log(len(w.shelf.books[w.tray].lines))
+}
+
+func FuzzPack(f *testing.F) {
+	var p pack
+	p.add(&line{digest: digest(sent)}, encodeText(&client.Entry{ID: "id", Body: []byte("text")}), 7)
+	f.Add(p.value)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		bytes := 0
+		if unpack(data, func(e client.Entry, _ time.Time) { bytes += 1 + len(e.Body) }); bytes > len(data) {
+			t.Errorf("%d bytes of texts", bytes)
+		}
+	})
 }

@@ -119,7 +119,7 @@ func (b *Book) index(m *mail.Message, in *batch, lists bool) {
 	l, e := b.lineOf(m)
 	if l.status = b.markedAs(l); b.lines[l.digest] != nil {
 		l = b.lines[l.digest]
-	} else if b.shelf.Earlier != nil && b.shelf.Earlier.Erased(b.tray, m) {
+	} else if b.isPacked(l) || b.shelf.Earlier != nil && b.shelf.Earlier.Erased(b.tray, m) {
 		l.status = erased
 		b.add(l)
 	} else if lists || l.status != unread {

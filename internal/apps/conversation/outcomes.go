@@ -219,6 +219,11 @@ func (b *Book) timeOf(l *line, f facts) time.Time {
 			break
 		}
 	}
+	return timeAt(seconds)
+}
+
+// timeAt takes Unix seconds, or 0 for none.
+func timeAt(seconds uint64) time.Time {
 	if seconds == 0 {
 		return time.Time{}
 	}

@@ -20,11 +20,12 @@ var sources = [2]string{"data", "stand-in"}
 type book struct {
 	erasures *erasures
 	files    [2]*file // the second is the stand-in
-	missed   [2]func(index int, l *line) bool
+	missed   [2]func(offset int, l *line) bool
 	notes    []noted
 	shown    map[hash]bool
-	later    map[hash][]laterEntry // what is said of each sent message, by the hash of its id
-	erased   map[hash]bool         // the received lines that an erasure has missed, as far as they have been gone through
+	later    []laterEntry  // what is said of the sent messages; in order once the files have been read
+	sayings  []saying      // each once
+	erased   map[hash]bool // the received lines that an erasure has missed, as far as they have been gone through
 }
 
 // A noted is a note of a line.
@@ -37,17 +38,23 @@ type noted struct {
 	stale bool // it has no line, or an erased one
 }
 
-// A laterEntry is an entry without its id, in less memory.
+// A laterEntry is an entry in little memory, as a small board can have 100,000.
 type laterEntry struct {
+	of     hash // its id
+	at     uint32
+	saying uint32
+}
+
+// A saying is what such an entry says.
+type saying struct {
 	kind         client.EntryKind
 	state        client.State
 	reason       client.Reason
 	noSuchPerson bool
-	at           int64
 }
 
 func newBook(e *erasures) *book {
-	return &book{erasures: e, shown: map[hash]bool{}, later: map[hash][]laterEntry{}, erased: map[hash]bool{}}
+	return &book{erasures: e, shown: map[hash]bool{}, erased: map[hash]bool{}}
 }
 
 // see takes any line in the first pass.
@@ -55,13 +62,14 @@ func (b *book) see(l *line) {
 	for _, id := range l.ShownIDs {
 		b.shown[hashOf(l.With, id)] = true
 	}
-	switch said, key := (laterEntry{l.Kind, l.State, l.Reason, l.NoSuchPerson, l.At.Unix()}), hashOf("", l.ID); {
+	switch said := (saying{l.Kind, l.State, l.Reason, l.NoSuchPerson}); {
 	case l.Kind == client.EntryReceived && l.Shown:
 		b.shown[l.key()] = true
 	case l.Kind == client.EntryOutcome, l.Kind == client.EntryCancel, l.Kind == client.EntryAgain:
-		if !slices.Contains(b.later[key], said) {
-			b.later[key] = append(b.later[key], said)
+		if !slices.Contains(b.sayings, said) {
+			b.sayings = append(b.sayings, said)
 		}
+		b.later = append(b.later, laterEntry{hashOf("", l.ID), uint32(max(0, l.At.Unix())), uint32(slices.Index(b.sayings, said))})
 	}
 }
 
@@ -78,16 +86,22 @@ func (b *book) readFiles(dirs [2]string, termOf func(run uint64) (mark.Term, boo
 		}
 	}
 	err = errors.Join(b.files[0].survey(b.erasures, b.see), b.files[1].survey(b.erasures, b.see))
+	sorts.Stable(b.later, func(x, y laterEntry) int { return cmp.Compare(x.of, y.of) })
 	for i, f := range b.files {
-		if b.missed[i] = func(int, *line) bool { return false }; b.files[1].size > 0 && !b.files[1].byV06 {
+		if b.missed[i] = func(int, *line) bool { return false }; b.hidOneFile() {
 			b.missed[i] = b.erasures.missed(f, b.files[1-i], termOf)
+		} else {
+			f.copies = nil
 		}
 	}
 	return err
 }
 
+// hidOneFile reports whether an erasure may have missed lines. See [erasures.missed].
+func (b *book) hidOneFile() bool { return b.files[1].size > 0 && !b.files[1].byV06 }
+
 // isErased is for a line of a file. An erasure in the stand-in could not name the lines that only the absent disk had, and left word.
-func (b *book) isErased(file, index int, l *line) bool {
+func (b *book) isErased(file, offset int, l *line) bool {
 	standIn, isReceived := b.files[1], l.Kind == client.EntryReceived
 	if b.erasures.has(l) {
 		return true
@@ -95,8 +109,21 @@ func (b *book) isErased(file, index int, l *line) bool {
 		return false
 	}
 	owed := file == 0 && (standIn.owed[everyone] || standIn.owed[nameHash(l.With)]) && !(isReceived && standIn.received[l.key()])
-	return owed || b.missed[file](index, l)
+	return owed || b.missed[file](offset, l)
 }
+
+// keeps reports whether a line of a file is a message that is not erased. It notes a received one that is.
+func (b *book) keeps(file, offset int, l *line) bool {
+	if !l.isMessage() || !b.isErased(file, offset, l) {
+		return l.isMessage()
+	} else if l.Kind == client.EntryReceived {
+		b.erased[l.key()] = true
+	}
+	return false
+}
+
+// mayCut reports whether no line's erasure depends on earlier lines of the first file.
+func (b *book) mayCut() bool { return !b.hidOneFile() && len(b.files[1].owed) == 0 }
 
 // kept is false if the conversations were never started, or were stopped, perhaps while the data disk was away.
 func (b *book) kept() bool {
@@ -113,8 +140,11 @@ func (b *book) hides(l *line, passed bool) bool {
 func (b *book) entryOf(l *line) (e client.Entry, later []client.Entry) {
 	e = l.Entry
 	if e.Unread = l.Kind == client.EntryReceived && !b.shown[l.key()]; l.Kind == client.EntrySent {
-		for _, said := range b.later[hashOf("", l.ID)] {
-			later = append(later, client.Entry{Kind: said.kind, At: time.Unix(said.at, 0), State: said.state, Reason: said.reason, NoSuchPerson: said.noSuchPerson})
+		id := hashOf("", l.ID)
+		i, _ := slices.BinarySearchFunc(b.later, id, func(x laterEntry, id hash) int { return cmp.Compare(x.of, id) })
+		for ; i < len(b.later) && b.later[i].of == id; i++ {
+			said := b.sayings[b.later[i].saying]
+			later = append(later, client.Entry{Kind: said.kind, At: time.Unix(int64(b.later[i].at), 0), State: said.state, Reason: said.reason, NoSuchPerson: said.noSuchPerson})
 		}
 	}
 	return e, later

@@ -96,8 +96,8 @@ func (e *erasures) has(l *line) bool {
 
 // missed returns a test of whether such an erasure would have taken a line of f that has been read, if the file in use had had it.
 // That is so if the message came before the erasure. Had it still been unread then, the inbox would have given it to the other file.
-// The test takes the line's index in f. termOf places a run among the terms of the log.
-func (e *erasures) missed(f, other *file, termOf func(run uint64) (mark.Term, bool)) func(index int, l *line) bool {
+// The test takes the line's offset in f. termOf places a run among the terms of the log.
+func (e *erasures) missed(f, other *file, termOf func(run uint64) (mark.Term, bool)) func(offset int, l *line) bool {
 	latest := map[hash]mark.Mark{} // of the erasures that were not made in f, by name
 	for _, one := range e.all {
 		if slices.ContainsFunc(one.extents, func(x extent) bool { return x.run != ofTerms && f.neverHad(x, other, termOf) }) {
@@ -106,13 +106,13 @@ func (e *erasures) missed(f, other *file, termOf func(run uint64) (mark.Term, bo
 			}
 		}
 	}
-	return func(index int, l *line) bool {
+	return func(offset int, l *line) bool {
 		if l.Kind != client.EntryReceived || other.received[l.key()] {
 			return false
 		}
 		erasedAt := mark.Max(latest[everyone], latest[nameHash(l.With)])
 		term, known := termOf(l.Run)
-		return index < f.lastErased[l.With] || f.copiedBefore(index, erasedAt) || known && (mark.Mark{Term: term, Place: l.Number}).Less(erasedAt) ||
+		return offset < f.lastErased[l.With] || f.copiedBefore(offset, erasedAt) || known && (mark.Mark{Term: term, Place: l.Number}).Less(erasedAt) ||
 			!l.Apart && e.anySpan(l, func(s span) bool { return s.To > f.spans[l.Run].To })
 	}
 }
@@ -127,15 +127,15 @@ func (f *file) neverHad(x extent, other *file, termOf func(run uint64) (mark.Ter
 	return others || !f.rewritten || known && len(f.copies) > 0 && f.copies[len(f.copies)-1].to.Less(mark.Mark{Term: term, Place: x.To})
 }
 
-// A copying says that a file's lines before an index had all come when the inbox reached a place.
+// A copying says that a file's lines before an offset had all come when the inbox reached a place.
 type copying struct {
-	index int
-	to    mark.Mark
+	offset int
+	to     mark.Mark
 }
 
 // copiedBefore reports whether the file shows that a line had come before a place in the log. That needs no knowledge of its run.
-func (f *file) copiedBefore(index int, at mark.Mark) bool {
-	i, _ := slices.BinarySearchFunc(f.copies, index, func(c copying, index int) int { return c.index - index })
+func (f *file) copiedBefore(offset int, at mark.Mark) bool {
+	i, _ := slices.BinarySearchFunc(f.copies, offset, func(c copying, offset int) int { return c.offset - offset })
 	return i < len(f.copies) && f.copies[i].to.Less(at)
 }
 

@@ -1,11 +1,9 @@
 package legacy
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,9 +27,11 @@ const (
 	// unnotedFile has the notes of erasures for which the log had no room.
 	unnotedFile   = "conversations.unnoted"
 	freeLaterFile = "conversations.free-later"
+	// partsDir has the end of linesFile while an import is short of room. See parts.go.
+	partsDir = "conversations.parts"
 )
 
-var allFiles = []string{linesFile + ".new", linesFile, erasedFile, owedFile, unnotedFile, freeLaterFile}
+var allFiles = []string{linesFile + ".new", linesFile, partsDir, erasedFile, owedFile, unnotedFile, freeLaterFile}
 
 // folders returns that of a tray's book, and that of its stand-in.
 func folders(dir string, tray mail.Tray) [2]string {
@@ -74,7 +74,7 @@ func removeFiles(dir string, tray mail.Tray) (failure error) {
 	for _, name := range allFiles {
 		for _, in := range folders(dir, tray) {
 			if path := filepath.Join(in, name); failure == nil && !isAbsent(path) {
-				failure = os.Remove(path)
+				failure = os.RemoveAll(path)
 			}
 		}
 	}
@@ -91,7 +91,9 @@ func removeFiles(dir string, tray mail.Tray) (failure error) {
 type file struct {
 	dir       string
 	exists    bool
+	parts     []part
 	size      int64
+	messages  int
 	byV06     bool // that release has written to it
 	gap       bool
 	rewritten bool
@@ -101,34 +103,20 @@ type file struct {
 	removed        map[hash]bool
 	spans          map[uint64]span
 	copies         []copying
-	lastErased     map[string]int // by name: the index of the last line that an erasure names
+	lastErased     map[string]int // by name: the offset of the last line that an erasure names
 
 	owed       map[hash]bool
 	freesLater bool
 }
 
-// scan visits the lines with their indexes.
-func (f *file) scan(visit func(index int, l *line) error) error {
-	opened, err := os.Open(filepath.Join(f.dir, linesFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer opened.Close()
-	f.exists, f.size = true, 0
-	for in, index := bufio.NewReader(opened), 0; ; index++ {
-		text, err := in.ReadBytes('\n')
-		if f.size += int64(len(text)); err != nil && err != io.EOF {
+// scan visits the lines with their offsets.
+func (f *file) scan(visit func(offset int, l *line) error) error {
+	for _, p := range f.parts {
+		if err := p.scan(visit); err != nil {
 			return err
-		} else if len(text) == 0 {
-			return nil
-		} else if string(text) != "\n" {
-			if err := visit(index, decode(text)); err != nil {
-				return err
-			}
 		}
 	}
+	return nil
 }
 
 func (f *file) text(name string) (string, error) {
@@ -158,14 +146,14 @@ func openFile(dir string, e *erasures) (*file, error) {
 		e.add(note.Key, note.Data, mark.Mark{})
 	}
 	f.cursor = erasedTo
-	return f, errors.Join(err1, err2, err3)
+	return f, errors.Join(err1, err2, err3, f.findParts())
 }
 
 // survey is the first pass. A cursor past damage does not count, unless it comes with a list of all that should be there.
 func (f *file) survey(e *erasures, see func(*line)) error {
 	var listed []hash
 	damaged := false
-	err := f.scan(func(index int, l *line) error {
+	err := f.scan(func(offset int, l *line) error {
 		damaged, f.gap = damaged || l.damaged, f.gap || l.Kind == client.EntryGap
 		if l.Holds != nil {
 			listed, f.rewritten = l.Holds, true
@@ -173,8 +161,8 @@ func (f *file) survey(e *erasures, see func(*line)) error {
 		if l.Copied != "" && (l.Holds != nil || !damaged) {
 			f.cursor = l.Copied
 		}
-		if to, known := placeOf(l.Copied); known && index > 0 { // a list at the top is not behind its lines
-			f.copies = append(f.copies, copying{index, to})
+		if to, known := placeOf(l.Copied); known && offset > 0 { // a list at the top is not behind its lines
+			f.copies = append(f.copies, copying{offset, to})
 		}
 		f.byV06 = f.byV06 || l.Inherited != nil
 		for _, key := range l.Removed {
@@ -190,7 +178,9 @@ func (f *file) survey(e *erasures, see func(*line)) error {
 			f.received[l.key()] = true
 		}
 		if l.isMessage() && e.has(l) {
-			f.lastErased[l.With] = index
+			f.lastErased[l.With] = offset
+		} else if l.isMessage() {
+			f.messages++
 		}
 		see(l)
 		return nil

@@ -467,7 +467,7 @@ func TestAnImportThatWasCutOffDropsNothing(t *testing.T) {
 	r, b := &round{Importer: w.importer}, newBook(newErasures())
 	r.begin()
 	check(t, b.readFiles(folders(w.dir, mail.OwnTray), r.termOf()))
-	check(t, errors.Join((&writer{round: r, book: b}).addFiles(), r.confirm()))
+	check(t, errors.Join((&writer{round: r, book: b}).addFiles(false), r.confirm()))
 	check(t, w.boot())
 	w.wait(time.Minute)
 	w.shows(strings.Join(texts, " "))
