@@ -82,7 +82,7 @@ func TestTheLogOutlastsAcknowledgementsAndAKillButNoErasure(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(other.dir, folder.DataDir)))
 	other.start()
 	eventually(t, "the catch-up", func() bool { return other.status().Mail.CaughtUp })
-	other.expectLog("", "sent node-0 node-1 delivered unknown")
+	other.expectLog("", "sent node-0 node-1 delivered unknown", "gap Earlier messages may be missing. The log keeps only the newest, and a lost disk takes it. unknown")
 	if table := other.do("export"); strings.Contains(table, ",false,") {
 		t.Errorf("the node cannot know that the letter was not urgent:\n%s", table)
 	}

@@ -2,17 +2,38 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/apps/export"
 )
 
-// exportBytes lets only one export be made at a time, as each holds all its rows.
+// exportBytes lets only one export be made at a time, as each holds many rows.
 const exportBytes = maxMemory/2 + 1
 
 type exportTable struct {
 	*export.Table
 	withSent bool
+}
+
+// Write breaks off the answer if a part cannot be read, so that no client takes the rest for the whole.
+func (t exportTable) Write(w http.ResponseWriter, withSent bool) {
+	if t.Table.Write(&patientWriter{w, transferTimeout}, withSent) != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// A patientWriter counts only the client's time, as a small board can take minutes to read all the parts.
+type patientWriter struct {
+	http.ResponseWriter
+	left time.Duration
+}
+
+func (w *patientWriter) Write(b []byte) (int, error) {
+	began := time.Now()
+	http.NewResponseController(w.ResponseWriter).SetWriteDeadline(began.Add(w.left))
+	defer func() { w.left -= time.Since(began) }()
+	return w.ResponseWriter.Write(b)
 }
 
 func (s *server) export(r *http.Request) (any, error) {

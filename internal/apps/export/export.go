@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"encoding/csv"
 	"io"
+	"maps"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -24,38 +26,78 @@ import (
 // mostText is the bytes of a body that a row has.
 const mostText = 200
 
-// A Table is filled from the outbox, the inbox, the conversations, the logbook and the outcomes, in that order. A message only
-// moves from an earlier one of those to a later, so none is missed.
+// rowMemory is what a row takes with the longest text.
+const rowMemory = 512
+
+// A Table has a part of the rows at a time.
 type Table struct {
 	// MostUndated limits the rows that only the outcomes have, as after a lost disk. The newest stay.
 	MostUndated int
 
-	self    string
-	rows    []*row
-	byID    map[key]*row
-	undated []*row
+	self string
+	fill func(*Table) error
+	most int // rows of a part
+
+	plan   *plan // during the first reading
+	cut    bool  // see plan
+	later  []digest
+	wanted map[digest]uint32 // the part, with its order
+	rows   map[key]*row
 }
 
-// New takes the tray's address.
-func New(self string) *Table { return &Table{self: self, byID: map[key]*row{}} }
+// New takes the tray's address, and the bytes of memory for rows, or 0 for any amount. It reads the first part.
+// Fill adds the outbox, the inbox, the conversations, the logbook and the outcomes, in that order. A message only moves from an
+// earlier one of those to a later, so none is missed.
+func New(self string, memory int64, fill func(*Table) error) (*Table, error) {
+	t := &Table{self: self, fill: fill, most: int(min(math.MaxInt32, max(1, cmp.Or(memory, math.MaxInt64)/rowMemory))), plan: &plan{dates: map[digest]dating{}}}
+	if err := fill(t); err != nil {
+		return nil, err
+	}
+	t.later, t.cut, t.plan = t.plan.order(), t.cut || t.plan.cut, nil
+	return t, t.readPart()
+}
+
+func (t *Table) readPart() error {
+	part := t.later[:min(t.most, len(t.later))]
+	t.later, t.wanted, t.rows = t.later[len(part):], make(map[digest]uint32, len(part)), make(map[key]*row, len(part))
+	for i, d := range part {
+		t.wanted[d] = uint32(i)
+	}
+	return t.fill(t)
+}
 
 type key struct {
 	id   string
 	kind logbook.Kind
 }
 
+func keyOf(l *logbook.Line) key {
+	if l.Kind == logbook.Gap {
+		return key{strconv.FormatInt(l.Date, 10), l.Kind}
+	}
+	return key{l.ID, l.Kind}
+}
+
 type row struct {
 	id, text string
 	with     unique.Handle[string]
 	servedBy unique.Handle[string] // zero unless it was to a role
-	date     int64
-	place    uint64 // in the log, which orders those of one second
-	delayS   int32  // or -1
-	dateIs   wire.Accuracy
-	kind     logbook.Kind
-	outcome  logbook.Outcome
-	urgent   bool
-	sight    sight
+	dating
+	delayS  int32 // or -1
+	kind    logbook.Kind
+	outcome logbook.Outcome
+	urgent  bool
+	sight   sight
+}
+
+// newRow returns nil for one of another part.
+func (t *Table) newRow(k key, with string, sight sight) *row {
+	serial, wanted := t.wanted[k.digest()]
+	if !wanted {
+		return nil
+	}
+	t.rows[k] = &row{id: k.id, with: unique.Make(with), dating: dating{serial: serial}, kind: k.kind, sight: sight, delayS: -1}
+	return t.rows[k]
 }
 
 // A sight says whether a row is written, and what may change it.
@@ -77,10 +119,19 @@ func (r *row) settle(outcome logbook.Outcome, servedBy string) {
 
 // Add enters a line, or adds to what is known of its message. The text may be empty.
 func (t *Table) Add(l *logbook.Line, text string, isErased bool) {
-	r := t.byID[key{l.ID, l.Kind}]
-	if r == nil || l.Kind == logbook.Gap {
-		r = &row{id: l.ID, with: unique.Make(l.With), kind: l.Kind, outcome: l.Outcome, sight: erased, delayS: -1}
-		t.rows, t.byID[key{l.ID, l.Kind}] = append(t.rows, r), r
+	k := keyOf(l)
+	if l.Kind == logbook.Cut {
+		t.cut = true
+		return
+	} else if t.plan != nil {
+		t.plan.add(k, l)
+		return
+	}
+	r := t.rows[k]
+	if r == nil {
+		if r = t.newRow(k, l.With, erased); r == nil {
+			return
+		}
 	}
 	if r.sight == erased && !isErased {
 		r.sight = shown
@@ -88,19 +139,17 @@ func (t *Table) Add(l *logbook.Line, text string, isErased bool) {
 	if r.sight != unsettled {
 		r.settle(l.Outcome, string(l.ServedBy))
 	}
-	if l.Date != 0 && (r.date == 0 || l.DateIs <= r.dateIs) {
-		r.date, r.dateIs = l.Date, l.DateIs
-	}
+	r.learn(l)
 	if l.Outcome > logbook.Unconfirmed {
 		r.delayS = int32(l.DelayS)
 	}
-	r.place, r.urgent, r.text = cmp.Or(l.Born.Place, r.place), r.urgent || l.Urgent, cmp.Or(r.text, text)
+	r.urgent, r.text = r.urgent || l.Urgent, cmp.Or(r.text, text)
 }
 
 // AddWaiting takes a line of the outbox. No erasure hides a message that may yet leave.
 func (t *Table) AddWaiting(l logbook.Line, isErased bool) {
 	t.Add(&l, "", isErased && l.Outcome != logbook.Pending)
-	if r := t.byID[key{l.ID, l.Kind}]; r.sight == shown {
+	if r := t.rows[keyOf(&l)]; r != nil && r.sight == shown {
 		r.sight = unsettled
 	}
 }
@@ -121,7 +170,7 @@ func (t *Table) AddEntry(e *client.Entry) {
 	case client.EntrySent:
 		t.Add(&l, TextOf(e.Body, e.Type), false)
 	case client.EntryOutcome:
-		if r := t.byID[key{e.ID, logbook.Sent}]; r != nil {
+		if r := t.rows[key{e.ID, logbook.Sent}]; r != nil {
 			r.settle(logbook.OutcomeOf(mail.State(e.State), mail.Reason(e.Reason)), e.ServedBy)
 		}
 	}
@@ -129,16 +178,19 @@ func (t *Table) AddEntry(e *client.Entry) {
 
 // AddOutcome takes one of the outbox's list. It asks about an erasure only if nothing else knows the message.
 func (t *Table) AddOutcome(o *mail.Outcome, mayBeErased func() bool) {
-	outcome := logbook.OutcomeOf(o.State, o.Reason)
-	if r := t.byID[key{o.ID, logbook.Sent}]; r != nil {
-		r.settle(outcome, string(o.ServedBy))
-	} else if !mayBeErased() {
-		r = &row{id: o.ID, with: unique.Make(string(o.To)), kind: logbook.Sent, sight: bare, delayS: -1}
-		r.settle(outcome, string(o.ServedBy))
-		if t.byID[key{o.ID, logbook.Sent}], t.undated = r, append(t.undated, r); len(t.undated) > t.MostUndated {
-			delete(t.byID, key{t.undated[0].id, logbook.Sent})
-			t.undated[0], t.undated = nil, t.undated[1:]
+	k := key{o.ID, logbook.Sent}
+	if t.plan != nil {
+		if !t.plan.has(k) && !mayBeErased() {
+			t.plan.addUndated(k, t.MostUndated)
 		}
+		return
+	}
+	r := t.rows[k]
+	if _, wanted := t.wanted[k.digest()]; r == nil && wanted && !mayBeErased() {
+		r = t.newRow(k, string(o.To), bare)
+	}
+	if r != nil {
+		r.settle(logbook.OutcomeOf(o.State, o.Reason), string(o.ServedBy))
 	}
 }
 
@@ -169,18 +221,30 @@ var (
 )
 
 // Write gives the rows as CSV, in the order of their dates, with the undated first. It leaves out sent mail unless that is asked for.
+// After an error, what it has written is not the whole table.
 func (t *Table) Write(w io.Writer, withSent bool) error {
-	t.byID, t.undated, t.rows = nil, nil, append(t.undated, t.rows...)
-	sorts.Stable(t.rows, func(a, b *row) int { return cmp.Or(cmp.Compare(a.date, b.date), cmp.Compare(a.place, b.place)) })
 	table := csv.NewWriter(w)
 	table.Write([]string{"date", "date_is", "direction", "from", "to", "id", "urgent", "state", "reason", "delay_s", "text", "served_by"}) // it keeps its first error
-	for _, r := range t.rows {
-		if r.sight != erased && (withSent || r.kind != logbook.Sent) && table.Write(t.cells(r)) != nil {
-			break
+	for marked := false; ; {
+		if t.cut && !marked {
+			table.Write(gapCells("", "unknown", "Earlier messages may be missing. The log keeps only the newest, and a lost disk takes it."))
+			marked = true
+		}
+		for _, r := range sorts.Sorted(maps.Values(t.rows), func(a, b *row) int { return a.compare(b.dating) }) {
+			if r.sight != erased && (withSent || r.kind != logbook.Sent) {
+				table.Write(t.cells(r))
+			}
+		}
+		if table.Flush(); table.Error() != nil || len(t.later) == 0 {
+			return table.Error()
+		} else if err := t.readPart(); err != nil {
+			return err
 		}
 	}
-	table.Flush()
-	return table.Error()
+}
+
+func gapCells(date, doubt, text string) []string {
+	return []string{date, doubt, directions[logbook.Gap], "", "", "", "", "", "", "", text, ""}
 }
 
 func (t *Table) cells(r *row) []string {
@@ -200,7 +264,7 @@ func (t *Table) cells(r *row) []string {
 	from, to := lists.AsText(r.with.Value()), lists.AsText(t.self)
 	switch r.kind {
 	case logbook.Gap:
-		return []string{date, doubt, directions[r.kind], "", "", "", "", "", "", "", "The disk was full, so some messages may be missing from here on.", ""}
+		return gapCells(date, doubt, "The disk was full, so some messages may be missing from here on.")
 	case logbook.Sent:
 		from, to = to, from
 	}

@@ -20,6 +20,7 @@ const (
 	Received Kind = iota
 	Sent
 	Gap // some lines may have been left out from then on, for lack of room
+	Cut // earlier lines have given way to later ones, or have gone with a disk
 )
 
 // An Outcome is how a sent message stands. A higher one can follow a lower, and the last three are final.
@@ -164,7 +165,7 @@ func (c *codec) read(r *wire.Reader) (l Line) {
 	}
 	var tag letter.Tag
 	switch {
-	case form >= idForms, l.Kind > Gap, l.Outcome > Delivered, l.DateIs > wire.Estimated:
+	case form >= idForms, l.Outcome > Delivered, l.DateIs > wire.Estimated:
 		r.Fail()
 	case form == spelledID:
 		l.ID = string(r.Bytes(r.Len()))

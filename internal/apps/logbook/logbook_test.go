@@ -105,3 +105,70 @@ func TestLinesThatWaitForRoomAreWrittenOrLeaveAGap(t *testing.T) {
 		})
 	}
 }
+
+// newTown has a home with little memory, whose logbook is open.
+func newTown(t *testing.T) *town {
+	net, err := sim.New([]sim.Link{{A: home, B: clinic, Conditions: radio.Conditions{Delay: time.Millisecond, KbitPerS: 1e6}}}, sim.Options{Seed: 1, Workers: 1, Memory: 1 << 18})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &town{TB: t, Network: net}
+	w.IgnoreInbox(home, true)
+	w.Settle(sim.SettleLimit)
+	w.event(func(time.Duration) {})
+	return w
+}
+
+func (w *town) takeOne() {
+	w.Send(clinic, mail.Offer{To: home, Body: []byte("hello"), Deadline: time.Hour})
+	w.Run(time.Second)
+	w.ackOne()
+}
+
+func (w *town) lines() (lines []Line) {
+	w.event(func(now time.Duration) {
+		for cursor, more := "", true; more; more = cursor != "" {
+			var some []Line
+			some, cursor, _ = w.books.Read(now, mail.OwnTray, cursor)
+			lines = append(lines, some...)
+		}
+	})
+	return lines
+}
+
+func TestALogbookThatHasDroppedLinesSaysSoAndHasUsedItsBudget(t *testing.T) {
+	w := newTown(t)
+	taken := 0
+	for ; len(w.lines()) == taken; taken++ {
+		w.takeOne()
+	}
+	budget := Budget(w.books.tables)
+	w.Kill(home)
+	w.Start(home)
+	w.Run(10 * time.Second)
+	if lines := w.lines(); lines[0].Kind != Cut || taken < budget/24 {
+		t.Errorf("after %d messages it has %d lines, and begins with kind %d", taken, len(lines), lines[0].Kind)
+	}
+}
+
+func TestALogbookSaysThatALostDiskHasTakenLines(t *testing.T) {
+	w := newTown(t)
+	w.takeOne()
+	w.Kill(home)
+	w.Wipe(home)
+	w.Start(home)
+	w.Run(time.Minute)
+	w.takeOne()
+	w.expect(Cut, Received)
+}
+
+func TestASentMessagesLineSharesTheCommitOfItsOutcome(t *testing.T) {
+	w := newTown(t)
+	w.Send(home, mail.Offer{To: "off", Body: []byte("waits"), Deadline: time.Hour})
+	w.Send(home, mail.Offer{To: clinic, Body: []byte("hello"), Deadline: time.Hour})
+	w.Run(time.Second)
+	w.CutPower(home)
+	w.Start(home)
+	w.Run(10 * time.Second)
+	w.expect(Sent)
+}

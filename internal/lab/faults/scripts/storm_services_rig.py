@@ -161,7 +161,7 @@ class Services:
                 if delay and direction == "sent" and n not in clocks and (reason or state) in FINAL and int(delay) > (min(m.settled, x["e"]) - m.start) * 1.05 + 3:
                     self.flag("EX4 the export has a wrong delay", m, delay, x["e"])
             since = max((f["whole"] for f in self.losses if f["n"] == n and f["s"] < x["e"]), default=0)  # friends have no copy of the log
-            for m, direction, t in mine[n, who] if not any(kind == "gap" for _, kind in listed) else ():
+            for m, direction, t in mine[n, who] if not any(row[2] == "gap" and row[10].startswith("The disk was full") for row in x["rows"]) else ():
                 if since < m.start and t < x["s"]:
                     self.tested["EX5"] += 1
                     if not any((id, direction) in listed for id in m.ids):

@@ -1,0 +1,70 @@
+package export
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"harborline.example/voltmesh/internal/apps/logbook"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// fill has each message in two sources, in no order of their dates.
+func fill(t *Table) error {
+	const count = 100
+	t.MostUndated = 5
+	for _, text := range []string{"a text", ""} {
+		for n := range count {
+			t.Add(&logbook.Line{ID: fmt.Sprint("id-", n), With: "clinic", Date: 2e9 + int64(n*37%20), Kind: logbook.Kind(n % 2)}, text, n%10 == 0)
+		}
+	}
+	for n := range count + 10 {
+		if n%2 == 1 || n >= count {
+			t.AddOutcome(&mail.Outcome{ID: fmt.Sprint("id-", n), To: "clinic", State: mail.Delivered}, func() bool { return false })
+		}
+	}
+	return nil
+}
+
+func written(memory int64, fill func(*Table) error) (string, error) {
+	var text strings.Builder
+	t, err := New("home", memory, fill)
+	if err == nil {
+		err = t.Write(&text, true)
+	}
+	return text.String(), err
+}
+
+func TestATableIsTheSameInAnyMemory(t *testing.T) {
+	whole, err := written(0, fill)
+	if rows := strings.Split(whole, "\n"); err != nil || len(rows) != 1+1+5+90+1 || !strings.Contains(rows[1], ",gap,") {
+		t.Fatal(err, whole)
+	}
+	for _, rows := range []int{1, 7, 64} {
+		got, err := written(int64(rows*rowMemory), func(table *Table) error {
+			defer func() {
+				if len(table.rows) > rows {
+					t.Errorf("it holds %d rows", len(table.rows))
+				}
+			}()
+			return fill(table)
+		})
+		if got != whole || err != nil {
+			t.Errorf("in parts of %d: %v\n%s", rows, err, got)
+		}
+	}
+}
+
+func TestAPartThatCannotBeReadFailsTheTable(t *testing.T) {
+	readings := 0
+	_, err := written(10*rowMemory, func(table *Table) error {
+		if readings++; readings > 3 {
+			return mail.ErrCatchingUp
+		}
+		return fill(table)
+	})
+	if !errors.Is(err, mail.ErrCatchingUp) {
+		t.Error(err)
+	}
+}
