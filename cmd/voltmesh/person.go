@@ -85,20 +85,15 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 		if err := first(ctx, c, string(name)); err != nil {
 			return err
 		}
-		people, err := peopleOf(ctx, c)
-		i := slices.IndexFunc(people, func(p client.Person) bool { return p.Name == string(name) })
-		if i < 0 {
-			if me, _ := c.Me(ctx); me.Partial {
-				err = fmt.Errorf(`the node has no record of %s until it has caught up; "voltmesh person add" gives her a new inbox meanwhile`, name)
-			}
-			return cmp.Or(err, fmt.Errorf(`there is no person called %s: see "voltmesh person list"`, name))
+		me, err := c.Me(ctx) // first, since the node may be whole by the next call
+		if err != nil {
+			return err
 		}
-		if people[i].Dormant {
-			if err := c.RenewPerson(ctx, string(name)); err != nil {
-				return err
-			}
+		person, err := awakePerson(ctx, c, string(name), me.Partial)
+		if err != nil {
+			return err
 		}
-		secret, err := folder.SetPersonToken(dir, name, people[i].ID)
+		secret, err := folder.SetPersonToken(dir, name, person.ID, me.Partial)
 		if err != nil {
 			return errors.Join(err, tellTokens(ctx, dir))
 		}
@@ -106,6 +101,26 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 	})
 	cmd.Flags().BoolVar(&withCode, "qr", false, "also draw her link and her token as codes for a phone's camera")
 	return cmd
+}
+
+// awakePerson renews one who is dormant, or whose record a half-open node has yet to get.
+func awakePerson(ctx context.Context, c *client.Client, name string, halfOpen bool) (client.Person, error) {
+	people, err := peopleOf(ctx, c)
+	i := slices.IndexFunc(people, func(p client.Person) bool { return p.Name == name })
+	switch {
+	case i >= 0 && !people[i].Dormant:
+		return people[i], nil
+	case err != nil || i < 0 && !halfOpen:
+		return client.Person{}, cmp.Or(err, fmt.Errorf(`there is no person called %s: see "voltmesh person list"`, name))
+	}
+	if err = c.RenewPerson(ctx, name); err != nil && i < 0 {
+		return client.Person{}, fmt.Errorf(`%s cannot be renewed, but "voltmesh person add" gives her a new inbox: %w`, name, err)
+	} else if err != nil {
+		return client.Person{}, err
+	} else if i < 0 {
+		note("The node has no record of %s until it has caught up. She gets new mail meanwhile, and then any that she had.", name)
+	}
+	return awakePerson(ctx, c, name, false)
 }
 
 func showLinks(dir, secret string, withCode bool) error {

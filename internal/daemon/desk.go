@@ -45,10 +45,11 @@ func (d *daemon) Desk(person mail.Person) (api.Desk, error) {
 	if person.Name == "" {
 		return d.own(), nil
 	}
-	hers, err := d.deskOf(person.Name)
-	if err == nil && person.Tray != 0 && person.Tray != hers.Tray {
-		err = mail.ErrNoSuchPerson
-	}
+	hers := desk{daemon: d}
+	err := d.read(func(now time.Duration) (err error) {
+		hers.Person, err = d.node.People().OpenedBy(now, person)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

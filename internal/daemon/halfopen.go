@@ -3,7 +3,9 @@ package daemon
 import (
 	"time"
 
+	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // noteHalfOpen comes at both ends of an event, since the node may open half or become whole during one.
@@ -19,7 +21,8 @@ func (d *daemon) Pausing() bool { return d.pausing.Load() }
 func (d *daemon) HalfOpenEvents() uint64 { return d.halfOpenEvents.Load() }
 
 func (d *daemon) RenewPerson(name identity.Name) error {
-	return d.change(func(now time.Duration, done func(error)) { d.node.People().Renew(now, string(name), done) })
+	holder := mail.Person{Name: string(name), Tray: folder.ProvenHolder(d.options.Dir, name)}
+	return d.change(func(now time.Duration, done func(error)) { d.node.People().RenewHolder(now, holder, done) })
 }
 
 func (d *daemon) KeyStamp() (stamp string, err error) {

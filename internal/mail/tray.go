@@ -23,6 +23,8 @@ const (
 	MaxTray Tray = 1<<40 - 1
 	// DormantTray stands for anybody whom a half-open node has not been given since its loss. It takes no mail.
 	DormantTray = MaxTray + 1
+	// OnLoan is added to a tray that a half-open node has given to a name. The name may turn out to have another.
+	OnLoan = 2 * DormantTray
 
 	// MaxPeople is how many a node can have.
 	MaxPeople = 1000

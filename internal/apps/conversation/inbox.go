@@ -70,7 +70,7 @@ func (b *Book) warmUp(now time.Duration) {
 func (b *Book) scanStep(now time.Duration) error {
 	const bodyPerEffort = 4 << 10
 	tray := b.shelf.node.Tray(b.tray)
-	if !b.kept && len(b.marked) == 0 || b.tray.Personal() && tray.Empty() {
+	if !b.kept && len(b.marked) == 0 || b.tray.Personal() && tray.Empty() && !b.shelf.node.HalfOpen() { // which may have older mail to show
 		return nil
 	}
 	for effort := 0; effort < stepEffort; {

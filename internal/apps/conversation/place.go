@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/state"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // The page frees little, so after a lost disk no acknowledgement shows what it has read. It therefore stores its place: a
@@ -47,9 +48,24 @@ func (b *Book) followLoss(now time.Duration) {
 		return
 	}
 	if latest, err := b.shelf.Book(now, b.tray); err == nil && latest == b {
-		b.scan(now) // the next one goes on
+		b.scan(now)                                                    // the next one goes on
 		b.wakeAt(now + placePause)
 	}
+}
+
+// followRenewals gives each person of a half-open node her book, whose place lets her senders in. It returns when it is next due.
+func (s *Shelf) followRenewals(now time.Duration) time.Duration {
+	if !s.node.HalfOpen() {
+		return wire.Never
+	}
+	if now >= s.peopleAt {
+		people, _ := s.node.People().All(now) // a disk that cannot be read has the node start again
+		for _, p := range people {
+			s.book(p.Tray)
+		}
+		s.peopleAt = now + placePause
+	}
+	return s.peopleAt
 }
 
 // keepShown takes messages that the inbox has dropped since later mail has passed them. Those that a page has shown get rows.

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
+	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/access/register"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
@@ -29,16 +31,47 @@ func parseTray(text string) (mail.Tray, error) {
 }
 
 // SetPersonToken gives a person a token in place of any that she had, and returns its secret. Her old one goes even if the
-// disk has no room for the new.
-func SetPersonToken(dir string, name identity.Name, tray string) (secret string, _ error) {
-	secret = NewToken()
-	err := editing(dir, func() error {
-		return Save(personPath(dir, name), fmt.Sprintf("tray = %q\n", tray)+digestLine(dir, secret))
+// disk has no room for the new. The tray is on loan if the node is half open.
+func SetPersonToken(dir string, name identity.Name, id string, onLoan bool) (secret string, _ error) {
+	tray, err := parseTray(id)
+	if err != nil {
+		return "", err
+	}
+	if onLoan {
+		tray |= mail.OnLoan
+	}
+	secret, path := NewToken(), personPath(dir, name)
+	err = editing(dir, func() error {
+		if err := Save(path, fmt.Sprintf("tray = \"%x\"\n", uint64(tray))+digestLine(dir, secret)); err != nil {
+			return err
+		}
+		if file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err == nil { // without the sign, it only proves less
+			file.WriteString(originalSign(path))
+			file.Close()
+		}
+		return nil
 	})
 	if err != nil && RevokePersonToken(dir, name) == nil {
 		err = fmt.Errorf(`%s has no token until "voltmesh person renew" succeeds: %w`, name, err)
 	}
 	return secret, err
+}
+
+// originalSign is a comment that is true only of that very file in that very folder, and until the system stops.
+func originalSign(path string) string {
+	return fmt.Sprint("# made as ", birth(filepath.Dir(path)).UnixMicro(), " ", freshSign(path))
+}
+
+// ProvenHolder returns the tray of the last person who was given a name here, or 0. A token that may have come back with a
+// copy or an image proves nothing, as the name may have passed on since.
+func ProvenHolder(dir string, name identity.Name) mail.Tray {
+	path := personPath(dir, name)
+	text, _ := ReadText(path)
+	var token access.Token
+	if SystemBoot() == "" || birth(path).IsZero() || !strings.HasSuffix(text, originalSign(path)) || parseToken(path, text, &token) != nil || token.Tray&mail.OnLoan != 0 {
+		return 0
+	}
+	return token.Tray
 }
 
 // RevokePersonToken removes it, if she has one.

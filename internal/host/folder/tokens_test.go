@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/voltmesh/internal/access"
 )
@@ -57,5 +58,32 @@ func TestAForwardsPassNamesItsAccount(t *testing.T) {
 	}
 	if len(passes) != 6 {
 		t.Errorf("6 accounts have %d passes", len(passes))
+	}
+}
+
+func TestOnlyTheVeryFileOfATokenProvesItsHolder(t *testing.T) {
+	dir := t.TempDir()
+	path := personPath(dir, "ana")
+	set := func(id string, onLoan bool) []byte {
+		t.Helper()
+		time.Sleep(20 * time.Millisecond) // birth times are coarse
+		if _, err := SetPersonToken(dir, "ana", id, onLoan); err != nil {
+			t.Fatal(err)
+		}
+		text, _ := os.ReadFile(path)
+		return text
+	}
+	first, want := set("a1", false), Tray(0xa1)
+	if SystemBoot() == "" || birth(path).IsZero() {
+		want = 0
+	}
+	if got := ProvenHolder(dir, "ana"); got != want {
+		t.Errorf("the token proves %x", got)
+	}
+	if set("a2", true); ProvenHolder(dir, "ana") != 0 {
+		t.Error("a tray on loan is a proof")
+	}
+	if err := os.WriteFile(path, first, fileMode); err != nil || ProvenHolder(dir, "ana") != 0 {
+		t.Errorf("an old copy is a proof: %v", err)
 	}
 }

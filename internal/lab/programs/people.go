@@ -18,12 +18,22 @@ var personNames = []string{"ana", "ben"}
 func nameFact(name string) string    { return "person " + name }
 func trayFact(tray mail.Tray) string { return fmt.Sprintf("anything of %x", tray) }
 
+// holder is the value of a name's fact.
+func (p *program) holder(tray mail.Tray) string {
+	if !slices.Contains(p.trays, tray) {
+		return madeByTheNode
+	}
+	return fmt.Sprintf("%x", tray)
+}
+
 func (p *program) addPerson(n *node.Node, now time.Duration) {
 	person := mail.Person{Name: draw.OneOf(p.dice, personNames...), Tray: mail.Tray(0x100 + len(p.trays))}
 	for _, dormant := range n.People().Dormant() {
 		if dormant.Name == person.Name {
 			p.mayHave(dormant.Tray)
-			n.People().Renew(now, dormant.Name, p.change(nameFact(dormant.Name), fmt.Sprintf("%x", dormant.Tray)))
+			done, calls := p.change(nameFact(dormant.Name), p.holder(dormant.Tray)), &p.fact(nameFact(dormant.Name)).calls
+			(*calls)[len(*calls)-1].renews = true
+			n.People().Renew(now, dormant.Name, done)
 			return
 		}
 	}
@@ -67,7 +77,7 @@ func (p *program) listPeople(n *node.Node, now time.Duration) {
 	for _, name := range personNames {
 		value := absent
 		if i := slices.IndexFunc(all, func(one mail.Person) bool { return one.Name == name }); i >= 0 {
-			value = fmt.Sprintf("%x", all[i].Tray)
+			value = p.holder(all[i].Tray)
 		}
 		p.see(nameFact(name), value)
 	}

@@ -1,0 +1,175 @@
+package mailbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/inbox"
+	"harborline.example/voltmesh/internal/mail/mark"
+	"harborline.example/voltmesh/internal/sorts"
+	"harborline.example/voltmesh/internal/state"
+)
+
+// A renewal is the owner's word that somebody has a name. It does not say who, since the name may have passed on at a friend
+// that is away. So its row only lends her a tray, and gives way to the rows from before the loss once those are back.
+
+// A standing says how a name's row came by its tray.
+type standing uint8
+
+const (
+	given   standing = iota // by Add
+	proven                  // by a renewal, with a proof that the row in hand was the last
+	guessed                 // by one with no proof, so the tray's older mail may be another's
+	stopgap                 // by one with no row in hand, so the tray is new
+	standings
+)
+
+// pasts has what each standing lets a half-open node show.
+var pasts = [standings]inbox.Past{given: inbox.NoPast, proven: inbox.OwnPast, guessed: inbox.VeiledPast, stopgap: inbox.VeiledPast}
+
+// dormant returns those that a half-open node has in hand from before its loss, by name.
+func (p People) dormant(prefix string) (all []tenancy) {
+	if p.box.state != nil {
+		for _, row := range p.box.state.Dormant(keyOfName(prefix)) {
+			t := p.read(row)
+			if t.Tray.Personal() && p.box.state.Hides(keyOfAbsent(t.Name), t.at) {
+				t = t.ended()
+			}
+			all = append(all, t)
+		}
+	}
+	return all
+}
+
+// lastKnown is tenancy, or else what is dormant.
+func (p People) lastKnown(now time.Duration, name string) (tenancy, error) {
+	if old := p.dormant(name); len(old) > 0 && old[0].Name == name {
+		return old[0], nil
+	}
+	return p.tenancy(now, name)
+}
+
+// Dormant returns the people from before a half-open node's loss, as far as they are in hand. Any may have been removed at
+// a friend that has yet to answer. So they have no mail until the node is whole, or Renew is called.
+func (p People) Dormant() (people []mail.Person) {
+	for _, t := range p.dormant("") {
+		if t.Tray.Personal() {
+			people = append(people, t.Person)
+		}
+	}
+	return people
+}
+
+// Renew lets the holder of a name have new mail at a half-open node. It calls done once, when that has its copies.
+func (p People) Renew(now time.Duration, name string, done func(error)) {
+	p.RenewHolder(now, mail.Person{Name: name}, done)
+}
+
+// RenewHolder is Renew with the tray that had the name at the loss, or 0 if nothing proves that. Only a proof that agrees with
+// the row in hand gives her any mail that was written before the loss.
+func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(error)) {
+	p.box.wake()
+	log := p.box.log
+	t, err := p.lastKnown(now, holder.Name)
+	_, awake := p.Find(now, holder.Name)
+	sinceLoss := p.passedOn(now, log.InEraFor(now)) // a later letter is surely for her
+	switch {
+	case err != nil, !log.HalfOpen():
+		done(awake)
+		return
+	case awake == nil: // a repeat waits for the copies too
+	case t.Tray.Personal() && t.Tray == holder.Tray && t.standing < guessed:
+		if t.standing = proven; t.since != 0 { // its reading is of the lost clock
+			held, _ := log.SinceOld(now, t.since)
+			t.since = readingOf(log.Clock(now) - held)
+		}
+	case holder.Tray.Personal() && holder.Tray != t.Tray && !p.freedSinceLoss(holder.Name):
+		t = tenancy{Person: holder, passing: sinceLoss, standing: guessed, left: t.left}
+	case t.Tray.Personal():
+		t.standing, t.passing = max(guessed, t.standing), sinceLoss
+	case t.Name == "" && holder.Name != mail.Porter && !p.box.state.Hides(keyOfAbsent(holder.Name), state.Beginning) && p.roomForOneMore(now) == nil:
+		t = tenancy{Person: mail.Person{Name: holder.Name, Tray: p.newTray(holder.Name, p.box.state.Head())}, passing: sinceLoss, standing: stopgap}
+	default:
+		done(awake)
+		return
+	}
+	p.enter(t)
+	p.box.state.Commit(now, t.change(), done)
+}
+
+func (p People) freedSinceLoss(name string) bool {
+	_, written, _ := p.box.state.Get(keyOfName(name))
+	return written
+}
+
+// newTray is as good as random, and the same at each opening.
+func (p People) newTray(name string, at mark.Mark) mail.Tray {
+	return mail.MaxTray - mail.Tray(p.box.log.MAC('T', at.Append([]byte(name), mark.Mark{})))%(mail.MaxTray-mail.PorterTray)
+}
+
+// holder takes the latest row of a name, and returns who has that by all its rows.
+func (p People) holder(latest tenancy) tenancy {
+	rows := p.box.state.Versions(keyOfName(latest.Name))
+	if len(rows) < 2 {
+		return latest
+	}
+	sorts.By(rows, func(a, b state.Row) int { return p.box.log.Key(b.At).Compare(p.box.log.Key(a.At)) })
+	t := latest
+	for _, row := range rows {
+		switch earlier := p.read(row); {
+		case earlier.at == latest.at:
+		case t.standing == given: // version 0.7 did not mark a renewal, which may have given her a removed person's tray
+			t.Successor = t.Successor || earlier.Tray != t.Tray && p.box.state.HidesOwner(t.Tray, state.Beginning)
+		default:
+			t = p.overrule(t, earlier)
+		}
+	}
+	return t
+}
+
+// overrule returns who has a name by the row that a renewal followed.
+func (p People) overrule(renewal, earlier tenancy) tenancy {
+	tables := p.box.state
+	gone := renewal.Name != renewal.Tray.StandInName() && (tables.HidesOwner(renewal.Tray, state.Beginning) || slices.Contains(earlier.left, renewal.Tray))
+	t := earlier
+	if !earlier.Tray.Personal() || tables.HidesOwner(earlier.Tray, earlier.at) { // the name was free, so she is its next holder
+		t = renewal
+		if t.left, t.since, t.Successor = earlier.left, cmp.Or(t.since, time.Millisecond), true; gone {
+			t.Tray = p.newTray(t.Name, t.at)
+		}
+		t.standing = given
+	}
+	switch t.joined = slices.Clone(earlier.joined); {
+	case t.Tray == renewal.Tray:
+		t.joined = append(t.joined, renewal.joined...)
+	case gone || renewal.standing == stopgap: // any other tray may also have an earlier holder's mail
+		t.joined = append(append(t.joined, renewal.joined...), renewal.Tray)
+	}
+	slices.Sort(t.joined)
+	t.joined = slices.Compact(t.joined)
+	return t
+}
+
+// heirs returns the present tray of each person who had another on loan, by that one.
+func heirs(all []tenancy) map[mail.Tray]mail.Tray {
+	heir := map[mail.Tray]mail.Tray{}
+	for _, t := range all {
+		for _, lent := range t.joined {
+			heir[lent] = t.Tray
+		}
+	}
+	return heir
+}
+
+// OpenedBy is Find for the name and the tray of a token, or 0 for the owner's. One that was made while the node was half open follows its name.
+func (p People) OpenedBy(now time.Duration, token mail.Person) (mail.Person, error) {
+	holder, err := p.Find(now, token.Name)
+	if tray := token.Tray &^ mail.OnLoan; err == nil && tray != 0 && tray != holder.Tray {
+		if t, _ := p.tenancy(now, token.Name); tray == token.Tray || !slices.Contains(t.joined, tray) {
+			return mail.Person{}, mail.ErrNoSuchPerson
+		}
+	}
+	return holder, err
+}
