@@ -49,6 +49,7 @@ func (b *Book) followLoss(now time.Duration) {
 	}
 	if latest, err := b.shelf.Book(now, b.tray); err == nil && latest == b {
 		b.scan(now)                                                    // the next one goes on
+		b.held = b.held || b.shelf.node.Tray(b.tray).KnowsItsReaders() // so what they have had makes room for the past
 		b.wakeAt(now + placePause)
 	}
 }

@@ -56,7 +56,8 @@ func (r Readers) holders(stored list) list {
 
 // unneeded returns the entries that every holder has passed, if one of those takes whole messages.
 func (r Readers) unneeded(now time.Duration, holders list) ([]mail.Entry, error) {
-	if r.box.HalfOpen() || !slices.ContainsFunc(holders, func(one reader) bool { return !one.notifies }) { // an absent friend may know of another reader
+	others := !r.tray.KnowsItsReaders() || len(r.box.Dormant(now, r.keyOf(""))) > 0 // from before a loss, who have had none of the new mail
+	if others || !slices.ContainsFunc(holders, func(one reader) bool { return !one.notifies }) {
 		return nil, nil
 	}
 	return r.tray.Passed(now, holders.cursors())
@@ -67,6 +68,9 @@ func (r Readers) change(now time.Duration, holders list, c state.Change, spared 
 	entries, err := r.unneeded(now, holders)
 	if spared != nil {
 		entries = slices.DeleteFunc(entries, spared)
+	}
+	if len(entries) > 0 && r.box.HalfOpen() {
+		r.tray.Unjam()
 	}
 	if len(entries) > 0 && r.needs.Page != nil {
 		entries = r.needs.Page.Take(now, entries)

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -49,6 +50,10 @@ func (g *Guard) describe(now time.Duration) *mail.Closed {
 		closed.Cause = "its folder may be an image from before its first run, which any one friend can tell. If it has never run, give its friends up"
 	case closed.Cause == "":
 		closed.Cause = mail.JustStarted
+	}
+	if g.catchUp != nil && g.catchUp.unfit != 0 {
+		closed.Cause += fmt.Sprintf("; its disk has no room for the %d MB that friends still hold, so have every reader and forward take its new mail, or make room",
+			g.catchUp.unfit/1e6+1)
 	}
 	if g.heldUpByDisk(now) {
 		closed.Cause += "; its own disk takes no writes, so mend that or make room on it"

@@ -138,6 +138,12 @@ func (g *Guard) hearBatch(now time.Duration, f *friend, m *keeper.Message) {
 		g.close(now, string(f.name)+" holds mail that this node's disk lacks")
 		return
 	}
+	if c := g.catchUp; c.unfit != 0 {
+		b.Body = body
+		c.read.Add(b.Run)
+		c.unheard = append(c.unheard, b)
+		return
+	}
 	body = b.WithLocal(body, func(m mark.Mark) []byte { return g.catchUp.Found.Local(m, g.bodyOfFound) })
 	if g.catchUp.Found.Add(b, body, true) {
 		b.Body = body

@@ -2,6 +2,7 @@ package past
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,5 +58,16 @@ func TestATrimDoesNotReplaceAHoleBelowItsFloor(t *testing.T) {
 		if _, kept := after(third, withTheTrim("a1 a2 a3")); kept != "a2" {
 			t.Errorf("with %q left at a friend, it keeps %q", stale, kept)
 		}
+	}
+}
+
+// A half-open log goes through that list by an index.
+func TestSurelyReplacedKeepsTheOrderOfWhatWasFound(t *testing.T) {
+	e := find("a1 a2 a3")
+	e.Terms = []HeldTerm{{}}
+	slices.Reverse(e.Found.List)
+	before := slices.Clone(e.Found.List)
+	if e.SurelyReplaced(); !slices.Equal(e.Found.List, before) {
+		t.Error("the list has another order")
 	}
 }
