@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,8 +19,10 @@ import (
 	"harborline.example/voltmesh/internal/node"
 )
 
-// savePatience is how long a call waits for a bulletin to be saved. It then leaves all the same.
+// savePatience is how long a bulletin waits to be saved. It then leaves and is shown all the same, but its call goes on waiting.
 const savePatience = 2 * time.Second
+
+var errStillSaving = errors.New("the disk has not finished a write")
 
 const (
 	// bulletinsRoom holds over 100 of the longest on a full disk.
@@ -140,7 +141,10 @@ func (d *daemon) saveBulletins() error {
 	}
 	mayStandIn := d.takeStandIn()
 	d.mu.Lock()
-	saved := d.savedBulletins()
+	saved, onDisk := d.savedBulletins(), func() {}
+	if d.core != nil {
+		onDisk = d.core.Bulletins().Saving()
+	}
 	if markSafe := d.bulletins.markSafe; markSafe != nil && !d.halted.Load() { // else it is the next boot's
 		d.bulletins.markSafe = nil
 		defer markSafe() // a disk that fails must hide no warning
@@ -152,6 +156,9 @@ func (d *daemon) saveBulletins() error {
 	}
 	if mayStandIn {
 		err = d.keepStandIn(saved, err)
+	}
+	if err == nil {
+		d.event(func(time.Duration) { onDisk() })
 	}
 	return err
 }
@@ -199,7 +206,7 @@ func (d *daemon) saveBulletinsSoon() error {
 	case err := <-saved:
 		return err
 	case <-time.After(savePatience):
-		return os.ErrDeadlineExceeded
+		return errStillSaving
 	}
 }
 
@@ -230,15 +237,14 @@ func (d *daemon) changeOwn(now time.Duration, change func(*bulletin.Board, time.
 	return d.unlessForgotten(change(d.core.Bulletins(), now))
 }
 
-// issue makes a change to this node's own bulletins, unless neither its disk nor a friend could take that.
+// issue makes a change to this node's own bulletins, unless neither its disk nor a friend could take that. It answers once one
+// of those has them, also if it has changed nothing, as the call may repeat one that had no answer.
 func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err error) {
 	d.awaitCheck()
-	alone := false
-	d.locked(func() {
-		alone = !slices.ContainsFunc(d.core.Status().Friends, func(f node.FriendStatus) bool { return f.Up })
-	})
-	if alone {
-		if err := d.saveBulletinsSoon(); err != nil {
+	alone, kept := false, false
+	d.locked(func() { alone, kept = d.alone(), d.core.Bulletins().Kept() })
+	if alone && kept {
+		if err := d.saveBulletinsSoon(); err != nil && err != errStillSaving {
 			return fmt.Errorf("%w, and no friend is in reach: %v", mail.ErrDiskFull, err)
 		}
 	}
@@ -248,19 +254,40 @@ func (d *daemon) issue(change func(*bulletin.Board, time.Duration) error) (err e
 		if err = d.changeOwn(now, change); err != nil {
 			release()
 		}
+		kept = d.core.Bulletins().Kept()
 	}) {
 		return api.ErrStopping
-	} else if err != nil {
+	} else if err != nil && (kept || !errors.Is(err, bulletin.ErrNoSuch) && !errors.Is(err, bulletin.ErrKeyReused)) {
 		return err
 	}
 	unsaved := d.saveBulletinsSoon() // keepBulletins tries again
-	d.event(func(time.Duration) { release() })
-	for end, kept := time.Now().Add(savePatience), unsaved == nil; !kept; time.Sleep(savePatience / 100) {
-		if !d.locked(func() { kept = d.core.Bulletins().Shared() }) || !kept && time.Now().After(end) {
-			return fmt.Errorf("%w: the bulletin is in force, but no friend has it yet, and a restart would lose it: %v", mail.ErrInDoubt, unsaved)
+	d.event(func(time.Duration) {
+		if d.core.Bulletins().AskFriendsToKeep(); err == nil {
+			release()
+		}
+	})
+	return cmp.Or(d.awaitKept(unsaved), err)
+}
+
+// alone needs the mutex.
+func (d *daemon) alone() bool {
+	return !slices.ContainsFunc(d.core.Status().Friends, func(f node.FriendStatus) bool { return f.Up })
+}
+
+// awaitKept takes the result of the node's own save so far.
+func (d *daemon) awaitKept(unsaved error) error {
+	for end := time.Now().Add(folder.HangsAfter); ; time.Sleep(savePatience / 100) {
+		kept, hopeless := false, true
+		d.locked(func() {
+			kept = d.core.Bulletins().Kept()
+			hopeless = !kept && unsaved != nil && unsaved != errStillSaving && d.alone()
+		})
+		if kept {
+			return nil
+		} else if hopeless || time.Now().After(end) {
+			return fmt.Errorf("%w: the change is in force, but no disk is known to have it, so a power cut could undo it: %v", mail.ErrInDoubt, cmp.Or(unsaved, errStillSaving))
 		}
 	}
-	return nil
 }
 
 // The methods below are the part of [api.Backend] for bulletins.

@@ -52,7 +52,11 @@ func (d *daemon) keepStandIn(saved []byte, inFolder error) error {
 	s := &d.bulletins.standIn
 	if inFolder == nil {
 		s.used = s.used && d.standInFile().Save(ctx, nil) != nil
-	} else if s.used = true; d.standInFile().Save(ctx, saved) == nil {
+		return nil
+	}
+	only, cancel := context.WithTimeout(context.Background(), folder.HangsAfter) // no other file can have them
+	defer cancel()
+	if s.used = true; d.standInFile().Save(only, saved) == nil {
 		return nil
 	}
 	return inFolder

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -22,6 +23,7 @@ type mountSign struct {
 	uncopied   bool
 	owed       bool // that could not be written
 	atBoot     folder.Sign
+	hung       atomic.Bool // needs no lock
 }
 
 // folderSigns returns what adds them to an origin.
@@ -51,7 +53,7 @@ func (d *daemon) folderSigns() func(disk.Origin) disk.Origin {
 }
 
 // write does not wait long for a disk that hangs.
-func (s *mountSign) write(patience time.Duration, change func()) {
+func (s *mountSign) write(patience time.Duration, change func()) (finished bool) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -61,13 +63,19 @@ func (s *mountSign) write(patience time.Duration, change func()) {
 	}()
 	select {
 	case <-done:
+		return true
 	case <-time.After(patience):
+		return false
 	}
 }
 
-// noteUncopied comes before an answer that rests on the node's disk alone.
+// noteUncopied comes before an answer that rests on the node's disk alone. It waits for a slow disk. One that has hung
+// counts as failed, until it has finished a write.
 func (d *daemon) noteUncopied() {
-	d.mount.write(readPatience, func() { d.mount.raise(d.options.Dir) })
+	if !d.mount.hung.Load() && !d.mount.write(folder.HangsAfter/2, func() { d.mount.raise(d.options.Dir) }) {
+		d.mount.hung.Store(true)
+		go d.mount.write(folder.HangsAfter, func() { d.mount.hung.Store(false) })
+	}
 }
 
 // raise needs the lock.

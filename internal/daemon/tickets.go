@@ -1,11 +1,16 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"time"
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/state"
 )
 
 func (d *daemon) TicketKey() access.TicketKey { return folder.TicketKeyOf(d.settings.Seed) }
@@ -25,11 +30,46 @@ func (d *daemon) Spent(ticket access.Ticket) (spent bool, err error) {
 	return spent, err
 }
 
-// Spend does not fail with the disk, since the owner needs the page most of all then.
+// Spend answers once the folder or the log has the trade. If both refuse it, the owner needs the page most of all, and
+// gets it with a ticket that is newer than the process. No process could tell whether an older one has been traded.
 func (d *daemon) Spend(ctx context.Context, ticket access.Ticket, claim string) (allowed bool, _ error) {
 	if !d.locked(func() { allowed = d.passes.register.Spend(ticket, claim); d.enforce() }) {
 		return false, api.ErrStopping
+	} else if !allowed {
+		return false, nil
 	}
-	d.saveRegisterBriefly(ctx)
-	return allowed, nil
+	ctx, cancel := context.WithTimeout(ctx, folder.HangsAfter)
+	defer cancel()
+	err := eitherSucceeds(ctx, d.keepInRegister, d.keepInLog)
+	if err != nil && (ctx.Err() != nil || !ticket.Issued.After(d.passes.began)) {
+		return false, fmt.Errorf(`%w, as it cannot store that the link is used: try again, or make a new one with "voltmesh page" (%v)`, mail.ErrInDoubt, err)
+	}
+	return true, nil
+}
+
+func (d *daemon) keepInRegister(ctx context.Context) (err error) {
+	d.locked(func() { err = d.passes.files.NoRegister })
+	return cmp.Or(err, d.saveRegister(ctx))
+}
+
+func (d *daemon) keepInLog(ctx context.Context) error {
+	if err := d.logRevocations(ctx); err != nil {
+		return err
+	}
+	_, err := await(d, ctx.Done(), func(now time.Duration, done func(struct{}, error)) { // another call may have written them
+		d.node.Commit(now, state.Change{}, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// eitherSucceeds runs both at once. They must return when ctx ends.
+func eitherSucceeds(ctx context.Context, a, b func(context.Context) error) error {
+	results := make(chan error, 2)
+	go func() { results <- a(ctx) }()
+	go func() { results <- b(ctx) }()
+	first := <-results
+	if first == nil || <-results == nil {
+		return nil
+	}
+	return first
 }

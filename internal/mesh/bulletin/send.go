@@ -21,6 +21,9 @@ const (
 	Gap   = time.Minute
 )
 
+// mostRepeats keeps two running copies of one sender from outbidding each other for ever; see repeatAbove.
+const mostRepeats = 4
+
 const signingPurpose = "voltmesh bulletin 1"
 
 // Refusals.
@@ -77,6 +80,9 @@ func (b *Board) Withhold() (release func()) {
 	return func() {
 		i := slices.Index(b.withheld, last)
 		b.withheld = slices.Delete(b.withheld, i, i+1)
+		if s := b.own(); s != nil {
+			s.warned = 0
+		}
 		b.wakeAll()
 	}
 }
@@ -86,19 +92,6 @@ func (b *Board) lastToPass(s *sender) uint64 {
 		return math.MaxUint64
 	}
 	return slices.Min(b.withheld)
-}
-
-// Shared reports whether some friend has all of this node's own bulletins.
-func (b *Board) Shared() bool {
-	s := b.own()
-	if s == nil {
-		return false
-	}
-	have := s.known &^ b.busy
-	for _, e := range s.entries {
-		have &^= e.owed
-	}
-	return have != 0
 }
 
 // MayLackOwn reports whether this node may send, and cannot tell how far its numbers have come if it has lost its file.
@@ -123,11 +116,7 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 	if s == nil {
 		return "", ErrNotAllowed
 	}
-	// Friends give a sender its own bulletins back. The time of day keeps its order if it sends before they have.
-	news := bulletin{number: uint64(max(0, wall.UnixMicro())), lifetime: cmp.Or(o.Lifetime, DefaultLifetime).Truncate(time.Millisecond), body: o.Body}
-	if n := len(s.entries); n > 0 {
-		news.number = max(news.number, s.entries[n-1].number+1)
-	}
+	news := bulletin{number: s.nextNumber(now, wall), lifetime: cmp.Or(o.Lifetime, DefaultLifetime).Truncate(time.Millisecond), body: o.Body}
 	switch {
 	case o.Replaces != "":
 		i := slices.IndexFunc(s.entries, func(e *entry) bool { return e.id() == o.Replaces })
@@ -159,8 +148,31 @@ func (b *Board) issue(now time.Duration, wall time.Time, o Offer) (id string, _ 
 			return "", TooSoon(wait)
 		}
 	}
+	return b.sign(now, s, news, age{sure: o.Key == "" || o.Replaces != "" || b.hasAllOwn(s)}).id(), nil
+}
+
+func (b *Board) sign(now time.Duration, s *sender, news bulletin, a age) *entry {
 	news.signature = b.self.Keys.Sign(signingPurpose, news.claimUnder(s.permit))
-	return b.add(now, s, news, age{sure: o.Key == "" || o.Replaces != "" || b.hasAllOwn(s)}).id(), nil
+	e := b.add(now, s, news, a)
+	e.repeats = mostRepeats
+	return e
+}
+
+// nextNumber goes on as a clock does, so that it is also above those of bulletins that the sender has lost and that friends have
+// yet to give back. If the time of day is behind, the ages of those that it has stand in for that.
+func (s *sender) nextNumber(now time.Duration, wall time.Time) uint64 {
+	number := uint64(max(0, wall.UnixMicro()))
+	for _, e := range s.entries {
+		number = max(number, e.number+1+uint64((now-e.sentAt+min(e.guessed, MostLifetime)).Microseconds()))
+	}
+	return number
+}
+
+// repeatAbove signs a replacement or a withdrawal again, when an earlier one that the sender had lost turns up with a higher number.
+func (b *Board) repeatAbove(now time.Duration, s *sender, e *entry, number uint64) {
+	news := e.bulletin
+	news.number = max(number, s.lastNumber()) + 1
+	b.sign(now, s, news, e.age(now)).repeats = e.repeats - 1
 }
 
 // hasAllOwn reports whether every friend has shown that it holds no bulletin of this node's which the board lacks. Until then

@@ -16,6 +16,9 @@ const (
 	kindDigests  = iota // for each sender: its ID, and a digest of all that is held of it
 	kindList            // a permit, whether the friend's list is wanted, and each bulletin's number and age
 	kindBulletin        // its sender's ID, its age, and the bulletin
+	kindEnds            // a sender's ID, and its ends; see ends.go
+	kindAskSaved        // a sender's ID; see kept.go
+	kindSaved           // that ID, and the sum of what is saved
 )
 
 // sessions have a bit for each friend, which the end of its session clears.
@@ -116,7 +119,7 @@ func (b *Board) next(now time.Duration, slot int) (message []byte, again time.Du
 			}
 		}
 	}
-	return nil, again
+	return b.nextOnKeeping(slot), again
 }
 
 func (s *sender) list(now time.Duration, asks bool) []byte {
@@ -137,6 +140,9 @@ func (s *sender) nextBulletin(now time.Duration, slot int, inForce bool, last ui
 		if due := passed.Take(now, 1, its.burst(), Gap/2); due > 0 {
 			wait = min(cmp.Or(wait, due), due)
 			continue
+		}
+		if message := s.endsBefore(e, slot, last); message != nil {
+			return message, 0
 		}
 		if s.passed == nil {
 			s.passed = map[lane]relay.Bucket{}
@@ -172,6 +178,12 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 		}
 	case kind == kindList:
 		return b.hearList(now, ago, slot, in)
+	case kind == kindEnds:
+		b.hearEnds(in)
+	case kind == kindAskSaved:
+		b.hearAskSaved(slot, in)
+	case kind == kindSaved:
+		b.hearSaved(in)
 	case kind == kindBulletin:
 		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); s != nil && in.Err() == nil {
 			b.arrival.came(slot, numbered{s.id, news.number})
@@ -240,6 +252,9 @@ func (b *Board) Closed(slot int) {
 		s.known.set(slot, false)
 		s.asked.set(slot, false)
 		s.owesList.set(slot, false)
+		s.warned.set(slot, false)
+		s.asking.set(slot, false)
+		s.toTell.set(slot, false)
 		delete(s.passed, lane{slot, false})
 		delete(s.passed, lane{slot, true})
 	}
