@@ -56,7 +56,7 @@ func (m *model) answer(s *state, l uint8) (r replies) {
 		return r
 	}
 	entries, refused := s.verdicts()&twins, s.disk.refusals&twins != 0
-	vouched := x.sentTo != none && x.sentTo == s.vouches
+	vouched := x.sentTo != none && s.vouches.has(x.sentTo.value())
 	switch {
 	case x.released, entries != 0 && refused, entries&s.disk.closed&^s.disk.acks != 0 && m.has(closedIsUnknown):
 		r.unknown = true

@@ -50,7 +50,7 @@ func (m *model) judgeOutcome(s *state, l uint8) {
 		return
 	}
 	beforeLoss := x.losses < s.spent.losses || s.imaged >= onImage || m.with(couriers)
-	cause := x.status == abandoned || s.forgot || s.spent.losses > 1
+	cause := x.status == abandoned || s.forgot
 	closedTwin := s.twins(l)&s.disk.closed != 0
 	m.breaks(needlessUnknown, !(beforeLoss && cause) && !closedTwin && !s.bothForgot(l) && s.senders[x.from].imaged != onImage)
 }
@@ -106,7 +106,7 @@ func (m *model) misses(s *state, l uint8) bool {
 // shouldFlow says what a half-open node owes, by the facts and not by its rules.
 func (m *model) shouldFlow(s *state, l uint8) bool {
 	x, p := &s.letters[l], &s.senders[s.letters[l].from]
-	if p.halfOpen() || p.gap || p.release == earlier || x.status == left && (x.era != s.era() || s.phase == closed) {
+	if p.halfOpen() || p.gap != none && (s.deliveredSinceGap(x.from) == 0 || m.holdsRepeat(s, x.from)) || p.release == earlier || x.status == left && (x.era != s.era() || s.phase == closed) {
 		return false
 	}
 	inReach := &s.disk

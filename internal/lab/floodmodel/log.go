@@ -9,7 +9,7 @@ func (m *model) logSteps() {
 	switch {
 	case d.phase == whole || !d.has(answering):
 	case !d.has(dark):
-		m.step("D", "becomes whole, in term", d.now+1, due, (*state).becomeWhole)
+		m.step("D", "becomes whole, in term", d.now+1, due, m.becomeWhole)
 	case d.phase == closed && m.has(opensEarly):
 		for _, c := range d.clocks(d.disk.terms) {
 			m.step("D", "opens half, in term %d"+c.String(), d.now+1, due, func(s *state) { m.openHalf(s, c) })
@@ -89,13 +89,18 @@ func (m *model) openHalf(s *state, c clock) {
 }
 
 // becomeWhole decides as any catch-up does. So with no doubt, the era from before the loss goes on.
-func (s *state) becomeWhole() {
+func (m *model) becomeWhole(s *state) {
 	if s.phase == halfOpen {
-		s.vouches = some(s.era())
+		s.vouches = only(s.era())
 	}
 	t := s.begin(s.disk.terms, right, false)
 	if t.era = s.lastWholeEra(); s.doubt {
 		t.era, s.forgot = s.now, true
+	}
+	for kept := range s.disk.terms.each() { // any doubt about one of these would have begun a later era
+		if half := s.terms[kept]; half.half && half.follows.has(t.era) && m.has(vouchesForKept) {
+			s.vouches |= only(half.era)
+		}
 	}
 	for _, fr := range s.friends {
 		s.late |= fr.entries &^ s.disk.entries
@@ -187,7 +192,7 @@ func (m *model) lossSteps() {
 }
 
 func (d *destination) close() {
-	d.phase, d.own, d.vouches = closed, 0, none
+	d.phase, d.own, d.vouches = closed, 0, 0
 	for f := range d.friends {
 		if d.friends[f].reach != stranger {
 			d.friends[f].reach = dark

@@ -8,6 +8,7 @@ const (
 	opensEarly rule = iota + 1
 	newEra
 	takeBack
+	vouchesForKept
 	noRefill
 	floorPerTerm
 
@@ -45,6 +46,8 @@ const (
 	halfOpenClaimsNothing
 	gapClaimsNothing
 	unorderedIsGap
+	receiptSinceGap
+	onlyFirstTries
 	claimNeedsPosition
 
 	// The half-open sender.

@@ -32,6 +32,7 @@ var (
 	oneRead      = append(slices.Clip(oneDelivered), "reader A gets letter 0", "D loses its disk", "D's friend F answers", "D opens half, in term 1")
 	twoUnread    = append(slices.Clip(oneDelivered), "S accepts letter 1", "S sends letter 1 for era 0", "D, with a copy at G, takes letter 1",
 		"S hears that letter 1 is delivered", "D loses its disk", "S accepts letter 2")
+	afterGap  = append(slices.Clip(oneDelivered), "S loses its disk, and opens half in term 1", "S becomes whole, but every record is lost of letter 0")
 	onePassed = append(slices.Clip(oneDelivered[:3]), "D loses its disk", "D's friend G answers", "D opens half, in term 1",
 		"S abandons letter 0, which is then unknown", "S accepts letter 1", "S sends letter 1 for era 1")
 )
@@ -77,6 +78,8 @@ var runs = []run{
 	holds("sender", 3, 1, oneSteady, faults{senderLosses: 2, cancels: 1}, keys|senderGaps),
 	holds("waiting-letters", 3, 1, oneSteady, faults{senderLosses: 1, restarts: 1, cancels: 1}, waitingNotes),
 	holds("both-ends", 3, 2, oneSteady, bothEnds, keys),
+	holds("after-a-gap", 4, 2, oneSteady, faults{losses: 1, senderLosses: 1, cancels: 1}, keys|senderGaps).openedBy(afterGap...),
+	holds("gaps-and-couriers", 3, 2, oneSteady, bothEnds, keys|senderGaps|couriers),
 	holds("both-ends-cancels", 2, 2, oneSteady, faults{losses: 1, senderLosses: 1, giveUps: 1, cancels: 2}, keys|senderGaps),
 
 	sample("three-losses", both, faults{losses: 3}, marks|resumes),
@@ -91,6 +94,7 @@ var runs = []run{
 	needs("opens-early", opensEarly, stuckHalfOpen, 1, oneSteady, oneLoss, 0),
 	needs("new-era", newEra, takenTwice, 1, oneSteady, twoLosses, 0),
 	needs("take-back", takeBack, needlessUnknown, 2, oneSteady, oneLoss, 0),
+	needs("vouches-for-kept", vouchesForKept, needlessUnknown, 1, oneSteady, twoLosses, 0),
 	needs("no-refill", noRefill, takenTwice, 1, oneSteady, faults{losses: 2, wipes: 1}, 0),
 	needs("floor-per-term", floorPerTerm, deliveredGone, 1, oneSteady, faults{losses: 2, trims: 1}, 0),
 
@@ -127,6 +131,8 @@ var runs = []run{
 	needs("unordered-is-gap", unorderedIsGap, outOfOrder, 3, oneSteady, faults{losses: 2, senderLosses: 2}, 0).openedBy(slices.Concat(
 		[]string{"S loses its disk, and opens half in term 1"}, oneRead,
 		[]string{"S loses its disk, and opens half in term 2, with no record of the last, numbered below one that it does not know of"})...),
+	needs("receipt-since-gap", receiptSinceGap, stuckHalfOpen, 3, oneSteady, bothEnds, senderGaps).openedBy(afterGap...),
+	needs("only-first-tries", onlyFirstTries, twice, 3, oneSteady, bothEnds, keys|senderGaps).openedBy(afterGap...),
 	needs("claim-needs-position", claimNeedsPosition, outOfOrder, 2, oneSteady, oneLoss, earlierSender),
 
 	needs("freeze-old", freezeOld, cancelUndone, 1, oneSteady, faults{senderLosses: 1, cancels: 1}, 0),

@@ -5,7 +5,7 @@ func (p *sender) halfOpen() bool { return p.own != 0 }
 // claim is what a sender can say of its earlier letters, in a request for that era. A whole node needs none.
 func (m *model) claim(s *state, sender, era uint8) (c claim) {
 	p := &s.senders[sender]
-	if !s.terms[era].half && (m.has(newEra) || s.phase != halfOpen) || p.release == earlier || p.halfOpen() && m.has(halfOpenClaimsNothing) || p.gap && m.has(gapClaimsNothing) {
+	if !s.terms[era].half && (m.has(newEra) || s.phase != halfOpen) || p.release == earlier || p.halfOpen() && m.has(halfOpenClaimsNothing) || m.lacksLast(s, sender) || m.holdsRepeat(s, sender) {
 		return claim{}
 	}
 	var receipts, positioned set
@@ -29,6 +29,25 @@ func (m *model) claim(s *state, sender, era uint8) (c claim) {
 	}
 	c.made = true
 	return c
+}
+
+// lacksLast reports whether a sender has lost history, and no letter that it has accepted since is delivered.
+func (m *model) lacksLast(s *state, sender uint8) bool {
+	return m.has(gapClaimsNothing) && s.senders[sender].gap != none && (s.deliveredSinceGap(sender) == 0 || !m.has(receiptSinceGap))
+}
+
+// deliveredSinceGap goes by the last that each receipt names, as a repeat is called delivered for its first try.
+func (s *state) deliveredSinceGap(sender uint8) set {
+	return s.inLog(sender).where(func(l uint8) bool {
+		x := &s.letters[l]
+		return x.status == delivered && x.receipt != none && s.letters[x.receipt.value()].term >= s.senders[sender].gap.value()
+	})
+}
+
+// holdsRepeat reports whether such a sender has a letter whose key may be among what it has lost.
+func (m *model) holdsRepeat(s *state, sender uint8) bool {
+	unproved := s.inLog(sender).where(func(l uint8) bool { return s.letters[l].status == waiting && !s.letters[l].firstTry })
+	return m.has(onlyFirstTries) && m.with(keys) && s.senders[sender].gap != none && unproved != 0
 }
 
 // inLine returns a sender's letters that later ones wait for.
@@ -95,7 +114,7 @@ func (m *model) offerSteps(sender uint8) {
 	}
 	accept := func(text string, n, id uint8) {
 		m.step(who, text, n, perhaps, func(s *state) {
-			s.letters[l] = letter{from: sender, id: id, note: note{status: waiting, term: s.senders[sender].now}, losses: s.spent.losses}
+			s.letters[l] = letter{from: sender, id: id, note: note{status: waiting, term: s.senders[sender].now, firstTry: id == l}, losses: s.spent.losses}
 			s.offered++
 		})
 	}

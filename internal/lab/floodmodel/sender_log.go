@@ -34,7 +34,7 @@ func (m *model) senderFaults(sender uint8) {
 		for l := range s.of(sender).each() {
 			if m.with(senderGaps) && s.letters[l].where == hidden {
 				m.step(who, "becomes whole, but every record is lost of letter", l, perhaps, func(s *state) {
-					s.letters[l].where, s.senders[sender].gap = gone, true
+					s.letters[l].where, s.senders[sender].gap = gone, some(p.now+1)
 					m.senderMerges(s, sender)
 				})
 			}
@@ -79,14 +79,31 @@ func (m *model) senderMerges(s *state, sender uint8) {
 		for o := range s.inLog(sender).each() {
 			y := &s.letters[o]
 			passed := y.status != waiting && p.terms[y.term].follows.has(x.term) && m.has(outrunByLater)
-			x.outrun = x.outrun || x.status.pending() && (passed || p.unordered(x.term, y.term) && m.has(outrunByUnordered))
+			x.outrun = x.outrun || x.status.pending() && passed
 		}
 		m.breaks(notedIsPassed, x.outrun && x.noted && !x.cancelled && !s.takenIn(anyTerm).has(l))
 	}
+	for l := range s.inLog(sender).each() {
+		x := &s.letters[l]
+		x.outrun = x.outrun || x.status.pending() && m.has(outrunByUnordered) && s.yields(l)
+	}
 	for t := range p.now {
-		p.gap = p.gap || p.unordered(t, p.now) && m.has(unorderedIsGap) // it cannot tell which receipt is its latest
+		if p.unordered(t, p.now) && m.has(unorderedIsGap) { // it cannot tell which receipt is its latest
+			p.gap = some(p.now + 1)
+		}
 	}
 	p.begin(only(p.now+1)-1, right, false)
+}
+
+// yields reports whether a letter gives way to one whose term has no order with its own. Those of the stretch that has just
+// ended are surely the latest. Of the others, the higher term's go, unless one of the lower has left.
+func (s *state) yields(l uint8) bool {
+	x := &s.letters[l]
+	p := &s.senders[x.from]
+	return x.inherited && s.inLog(x.from).where(func(o uint8) bool {
+		y := &s.letters[o]
+		return p.unordered(x.term, y.term) && (!y.inherited || y.status != waiting || s.number(l) < s.number(o))
+	}) != 0
 }
 
 func (m *model) senderImageSteps() {

@@ -63,6 +63,7 @@ type note struct {
 	outrun      bool
 	earlierBoot bool
 	noted       bool // every friend of its sender knows that it waits
+	firstTry    bool // it has no key, or one with the stamp of the term in which it was accepted
 	inherited   bool // it was accepted before its sender's last loss
 	answered    set  // the eras in which a question has been answered since it was accepted
 }
@@ -99,7 +100,7 @@ type entry struct {
 
 type sender struct {
 	lineage
-	gap     bool // it is whole, but has lost history
+	gap     maybe // the latest term as which it became whole with lost history
 	release release
 	image   [maxLetters]note
 	imaged  imaging
@@ -163,7 +164,7 @@ type destination struct {
 	disk    records
 	friends [maxFriends]friend
 	doubt   bool
-	vouches maybe // the era that it had while half open, of which it knows every verdict
+	vouches set // the half-open eras of which it knows every verdict
 
 	image      records
 	imaged     imaging

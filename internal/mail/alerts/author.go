@@ -30,6 +30,7 @@ func (s *Sender) Shared(id outbox.BodyID) (shared outbox.Shared, found bool) {
 		if a.size == 0 || a.body != id {
 			continue
 		}
+		shared.FirstTry = shared.FirstTry || a.firstTry
 		if shared.Body, shared.Trailer, found = a.Body, letter.TrailerOf(&a.Fields).WithKey(a.Offer("")), true; !a.ended.None() {
 			shared.Bars = append(shared.Bars, a.ended, a.lastEnd)
 		}

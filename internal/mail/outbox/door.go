@@ -51,6 +51,7 @@ type Shared struct {
 	Since    mark.Mark     // the first record that accepted them, if the log's clock has timed that
 	Accepted time.Duration // on that clock
 	Bars     []mark.Mark   // that their destinations may have
+	FirstTry bool          // see [Door.ProvesFirstTry]
 }
 
 // Owed is a letter that an Author has yet to write.

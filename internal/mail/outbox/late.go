@@ -40,6 +40,7 @@ func (q *queue) raiseNumbers(now time.Duration, last mark.Mark) {
 		if len(body)+len(m.trailer) != m.size { // the store has broken, and nothing more is written
 			return
 		}
+		m.firstTry = m.firstTry || !m.tag.Keyed()
 		m.tag = cmp.Or(m.tag, letter.MovedTag(m.number))
 		was := m.number
 		o.renumber(now, m, body)
