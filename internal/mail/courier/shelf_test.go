@@ -265,3 +265,26 @@ func TestTheRestOfAWithdrawnPouchNeedsNoNewRoom(t *testing.T) {
 	d.answers(notNow, "a", pouchOf("a", "y", 3), 190_000, 0)
 	d.answers(accepted, "a", pouchOf("a", "x", 3), 190_000, 1)
 }
+
+func TestARepeatedWithdrawalIsAcceptedOnlyOnceTheFirstIsSynced(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
+	d.Own.Stalled = true
+	d.answers(goOn, "a", pouchOf("a", "x", 2), 0, 0)
+	d.answers(goOn, "a", pouchOf("a", "x", 3), 0, 0)
+}
+
+func TestAHalfOpenCourierConfirmsNoWithdrawal(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
+	d.Wait(time.Second)
+	d.Friends[2].Dark = true
+	d.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+	if d.Wait(12 * time.Second); !d.Log.HalfOpen() {
+		t.Fatal("it is not half open")
+	}
+	d.answers(notNow, "a", pouchOf("a", "x", 2), 0, 0)
+	d.Friends[2].Dark = false
+	d.Wait(time.Minute)
+	d.answers(accepted, "a", pouchOf("a", "x", 2), 0, 0)
+}

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -14,21 +15,27 @@ import (
 // A letter that was under way at a loss may have an entry at a friend that has not answered. Its sender may call it unknown, so
 // that later mail can go. Such an entry would come out of order when it turns up, so it is never listed.
 
-const kindAbandoned = batch.AbandonedKind // a sender, and the numbers
+const kindAbandoned = batch.AbandonedKind // a sender, the numbers, and any position that was claimed
 
 // abandoned has those letters. Its records are always live, as an old disk can turn up at any time. It is a [maillog.User].
 type abandoned struct {
 	log      *maillog.Log
-	bySender map[identity.Name]mark.Set
+	bySender map[identity.Name][]abandonment
 	live     int
 	dropped  map[mail.Tray][]mail.Message // by Open, until a client takes them
 }
 
+// An abandonment is of letters whose entries come after a position. Version 0.7 can name delivered ones too, which do not.
+type abandonment struct {
+	numbers  mark.Set
+	position mark.Mark
+}
+
 // pass comes just before a letter is taken, and joins its batch. It notes those that are claimed, and lie between the sender's
 // last and that letter. A sender on an image may have had one of the others taken since.
-func (a *abandoned) pass(now time.Duration, s *source, claimed mark.Set, number mark.Mark) {
+func (a *abandoned) pass(now time.Duration, s *source, claimed abandonment, number mark.Mark) {
 	var passed mark.Set
-	for _, run := range claimed {
+	for _, run := range claimed.numbers {
 		if last := s.lastNumber(); run.Beside(last) {
 			run.Place = max(run.Place, last.Place+1)
 		}
@@ -40,22 +47,26 @@ func (a *abandoned) pass(now time.Duration, s *source, claimed mark.Set, number 
 		}
 	}
 	if passed != nil {
-		a.note(a.log.AppendLazily(now, passed.Append(wire.AppendBytes([]byte{kindAbandoned}, s.name))))
+		a.note(a.log.AppendLazily(now, claimed.position.Append(passed.Append(wire.AppendBytes([]byte{kindAbandoned}, s.name)), none)))
 		a.log.Join()
 	}
 }
 
 func (a *abandoned) note(record maillog.Record) {
 	r := wire.NewReader(record.Data[1:])
-	from := identity.ReadName(r)
-	numbers := a.bySender[from]
-	for _, run := range mark.ReadSet(r) {
-		numbers.Add(run)
+	from, noted := identity.ReadName(r), abandonment{numbers: mark.ReadSet(r)}
+	if r.Len() > 0 {
+		noted.position = mark.Read(r, none)
 	}
-	a.bySender[from], a.live = numbers, a.live+len(record.Data)+maillog.RecordOverhead
+	a.bySender[from], a.live = append(a.bySender[from], noted), a.live+len(record.Data)+maillog.RecordOverhead
 }
 
-func (a *abandoned) has(v *verdict) bool { return a.bySender[v.from.name].Has(v.number.Mark) }
+// has takes a letter, and the key of its entry.
+func (a *abandoned) has(from identity.Name, number, entry mark.Mark) bool {
+	return slices.ContainsFunc(a.bySender[from], func(noted abandonment) bool {
+		return noted.numbers.Has(number) && a.log.Key(noted.position).Less(entry)
+	})
+}
 
 // Live implements [maillog.User].
 func (a *abandoned) Live() int { return a.live }
@@ -73,7 +84,7 @@ func (in *Inbox) dropAbandoned(now time.Duration, all []*verdict, dropped map[*v
 	room := mail.PageBytes
 	in.abandoned.dropped = map[mail.Tray][]mail.Message{}
 	for _, v := range all {
-		if v.unread && in.abandoned.has(v) && !in.gone[v.Key] && !in.acked[others].Passed(in.log, &v.Item) {
+		if v.unread && in.abandoned.has(v.from.name, v.number.Mark, v.Key) && !in.gone[v.Key] && !in.acked[others].Passed(in.log, &v.Item) {
 			dropped[v] = true
 			if r, err := parseRecord(in.log.Read(v.home, maillog.MarkOf(v.Key))); err == nil && r.entry != nil && int(v.size) <= room {
 				m := in.messageOf(others, v.Key, &r)

@@ -35,7 +35,7 @@ type admissions struct {
 // An admission is for one boot of a sender. It has heard of this era before its claim, so no letter that it sends later can be among the lost entries.
 type admission struct {
 	asker     letter.Asker
-	abandoned mark.Set
+	abandoned abandonment
 }
 
 type heldUp struct {
@@ -70,12 +70,13 @@ func (a *admissions) admit(now time.Duration, d *post.Datagram, s *source, q *le
 // grant adds to what the sender has abandoned, as claims may come out of order.
 func (a *admissions) grant(from identity.Name, asker letter.Asker, c *letter.Claim) {
 	granted := a.admitted[from]
-	if granted.asker != asker || len(granted.abandoned) > 2*letter.MostAbandoned {
+	if granted.asker != asker || len(granted.abandoned.numbers) > 2*letter.MostAbandoned {
 		granted = admission{asker: asker}
 	}
 	for _, run := range c.Abandoned {
-		granted.abandoned.Add(run)
+		granted.abandoned.numbers.Add(run)
 	}
+	granted.abandoned.position = mark.Max(granted.abandoned.position, c.Position)
 	a.admitted[from] = granted
 	delete(a.heldUp, from)
 }

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/mesh/post"
@@ -195,6 +196,44 @@ func TestAWholeNodeSaysWhatItsHalfOpenEraNeverTook(t *testing.T) {
 			if r.NeverTaken != (vouched && r.Verdict == letter.OtherEra) {
 				t.Errorf("in era %d: %+v", era, r)
 			}
+		}
+	}
+}
+
+// Version 0.7 names one run of numbers for all the letters that it abandons.
+func TestNoClaimDropsAnEntryUpToItsOwnPosition(t *testing.T) {
+	s := newScript(t)
+	s.hears("2 taken, 3 taken", take(2, 0), take(3, 2))
+	delivered, cursor := mark.Mark(s.position()), s.reads("23")
+	s.hears("4 taken", take(4, 3))
+	s.drown()
+	if _, err := s.in.Read(s.Now, &cursor, &feed.Names{}, 1); err != nil {
+		t.Fatal(err)
+	}
+	s.claims(letter.Claim{Position: delivered, Abandoned: mark.Set{{Mark: nth(1), Last: 4}}})
+	s.hears("5 taken", take(5, 0))
+	s.becomeWhole()
+	s.restart()
+	s.reads("235")
+}
+
+func TestAnEntryThatIsFreedOutOfTurnCoversAClaimIfItsSenderHasNoUnreadOne(t *testing.T) {
+	for _, unreadIsHers := range []bool{false, true} {
+		s := newScript(t)
+		if unreadIsHers {
+			s.hears("1 taken", take(1, 0))
+			s.hears("2 taken", take(2, 1))
+		} else {
+			s.in.write(s.Now, s.in.source("other"), &record{number: mark.Ticket{Mark: nth(1)}, entry: &entry{content: []byte{1}}})
+			s.hears("2 taken", take(2, 0))
+		}
+		last := mark.Mark(s.position())
+		s.in.Free(s.Now, []mail.Entry{last.Entry()}, func(error) {})
+		s.Wait(time.Second)
+		if s.drown(); unreadIsHers {
+			s.claims(letter.Claim{Position: last}, letter.Unread)
+		} else {
+			s.claims(letter.Claim{Position: last})
 		}
 	}
 }

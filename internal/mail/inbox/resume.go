@@ -17,10 +17,11 @@ import (
 
 // oldEntries are those of other senders that a half-open node has in hand.
 type oldEntries struct {
-	list   []oldEntry
-	sorted bool
-	freed  map[mark.Mark]bool // out of turn
-	heard  bool               // of any record, since the last call of Grew
+	list    []oldEntry
+	sorted  bool
+	freed   map[mark.Mark]bool // out of turn
+	cleared map[mark.Mark]bool // likewise, with all earlier ones of their senders
+	heard   bool               // of any record, since the last call of Grew
 }
 
 type oldEntry struct {
@@ -38,6 +39,10 @@ func (in *Inbox) HearOld(r maillog.Record) {
 	case kindFreed, kindStrike, kindGone:
 		for m := range readMarkList(rest) {
 			old.freed[maillog.MarkOf(m)] = true
+		}
+	case kindCleared:
+		for m := range readMarkList(rest) {
+			old.cleared[m] = true
 		}
 	case kindEntry:
 		if c, err := parseRecord(r.Data); err == nil && c.from != in.Name && r.Home.Batch.Has(r.Mark) { // a trim's copy of one is no part of the row
@@ -78,7 +83,7 @@ func (in *Inbox) resume(now time.Duration, tray mail.Tray, c *feed.Cursor, visit
 			if err != nil || r.entry == nil { // the store has broken, and the node is about to start again
 				return false, maillog.ErrUnsure
 			}
-			if in.abandoned.bySender[r.from].Has(r.number.Mark) {
+			if in.abandoned.has(r.from, r.number.Mark, in.log.Key(e.mark)) {
 				continue
 			}
 			m := in.messageOf(others, e.mark, &r)

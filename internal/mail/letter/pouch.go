@@ -97,3 +97,6 @@ func readEnclosed(r *wire.Reader, near mark.Mark) (e Enclosed) {
 	}
 	return e
 }
+
+// AllBefore stands among a pouch's Others for every letter of a lower term. No letter has that number.
+func AllBefore(term mark.Term) mark.Mark { return mark.Mark{Term: term, Place: 1} }

@@ -243,3 +243,12 @@ func TestALetterThatTheHalfOpenEraNeverTookGoesToTheOldEra(t *testing.T) {
 		t.Errorf("%+v", s.o.names["far"])
 	}
 }
+
+func TestNoClaimAbandonsALetterBelowTheLastThatWasDelivered(t *testing.T) {
+	track := track{last: at(5), position: at(50)}
+	track.abandon(at(7))
+	track.abandon(at(2))
+	if c := track.claim(halfEra); c.Abandoned.Has(at(5)) || !c.Abandoned.Has(at(7)) {
+		t.Errorf("%+v", c)
+	}
+}

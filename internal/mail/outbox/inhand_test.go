@@ -1,10 +1,12 @@
 package outbox
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -43,4 +45,60 @@ func TestNewMailWaitsBehindAnOldLetterThatIsInHand(t *testing.T) {
 		}
 		s.sent("2.0 after 0")
 	})
+}
+
+// waitsForRoom has a letter for ana step aside, and a later one pass it.
+func (s *script) waitsForRoom() {
+	s.head.Tight, s.deaf = true, true
+	s.offerTo("ana")
+	s.deaf = false
+	s.o.queueOf("far").stepAside(s.Now, "ana")
+	s.offer(1, 1, time.Hour)
+	s.say(letter.Taken, 2)
+}
+
+func TestALetterThatWaitsForRoomOutlastsItsSendersHalfOpenMail(t *testing.T) {
+	for _, persons := range [][]string{{""}, {"ana"}, {"ana", "", "ana"}} {
+		s := newScript(t)
+		s.waitsForRoom()
+		s.drown()
+		s.offerTo(persons...)
+		s.Wait(5 * time.Second)
+		if i := slices.Index(persons, ""); i >= 0 {
+			if got := s.items()[0]; s.pieces() == 0 || got.Number.Mark != s.numbers[3+i] || got.Previous != s.numbers[2] {
+				t.Fatalf("%q: the letter for the node waits", persons)
+			}
+			s.say(letter.Taken, 3+i)
+		}
+		s.head.Tight = false
+		if s.say(0); s.pieces() > 0 {
+			t.Fatalf("%q: a letter for ana has left", persons)
+		}
+		s.head.Tight = true
+		s.becomeWhole()
+		var aside []mark.Mark
+		for m := s.o.queueOf("far").yard.of("ana").first; m != nil; m = m.after {
+			aside = append(aside, m.number)
+		}
+		want := []mark.Mark{s.numbers[1]}
+		for i, person := range persons {
+			if person == "ana" {
+				want = append(want, s.numbers[3+i])
+			}
+		}
+		if !slices.Equal(aside, want) {
+			t.Errorf("%q: %v wait for her, and not %v", persons, aside, want)
+		}
+	}
+}
+
+// Her new letter is still in line as the node becomes whole.
+func TestNewMailFallsInBehindALetterThatWaitsForRoom(t *testing.T) {
+	s := newScript(t)
+	s.waitsForRoom()
+	s.absent = true
+	s.drownBlindly()
+	s.offerTo("ana")
+	s.becomeWhole()
+	s.outcomes("2 delivered")
 }
