@@ -119,7 +119,12 @@ func TestACancelReachesCouriersThatWereOffThoughAllRestart(t *testing.T) {
 			w.t.Fatalf("it says that %v may still deliver it", got)
 		}
 		w.Start("h1")
-		w.within(resumption, "h1 to hear", func() bool { return w.carriage(id).Couriers == nil })
+		w.within(resumption, "h1 to open", func() bool { return w.parcelsAt("h1") == 1 })
+		w.within(resumption, "h1 to hear", func() bool { return w.parcelsAt("h1") == 0 })
+		w.Run(time.Second)
+		if got := w.carriage(id).Couriers; !slices.Equal(got, []identity.Name{"h1"}) {
+			w.t.Fatalf("while c1 has it, it says that %v may still deliver it", got)
+		}
 		w.each(w.CutPower, "home", "h2")
 		w.restart("h1")
 		w.Start("c1")
@@ -127,6 +132,21 @@ func TestACancelReachesCouriersThatWereOffThoughAllRestart(t *testing.T) {
 		w.turnOf("clinic", 0)
 		w.Run(resumption)
 		w.reads(0)
+	})
+}
+
+func TestACourierIsNamedUntilThoseThatGotACancelledLetterFromItHaveHeard(t *testing.T) {
+	clinicIsOff(t, func(w *towns) {
+		w.handsOn("h1", "c1")
+		id := w.entrusts(byCourier("m1", 0))[0]
+		w.within(resumption, "c1 to have it", func() bool { return w.parcelsAt("c1") == 1 })
+		w.CutPower("c1")
+		w.cancels(id)
+		if w.Run(resumption); !slices.Equal(w.carriage(id).Couriers, []identity.Name{"h1"}) {
+			w.t.Fatalf("it says that %v may still deliver it", w.carriage(id).Couriers)
+		}
+		w.Start("c1")
+		w.within(2*time.Minute, "c1 to hear", func() bool { return w.carriage(id).Couriers == nil })
 	})
 }
 

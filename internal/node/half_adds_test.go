@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -96,4 +97,27 @@ func TestAHalfOpenOfficeWritesToAHomeThatHasHadItsCorrectedAlert(t *testing.T) {
 	w.reads(resumption, "alert")
 	w.drownHome()
 	w.become(resumption, "delivered", w.write(0, "m1")...)
+}
+
+// The letter was cancelled, but had arrived. It is dropped so that later mail can go.
+func TestAFailedLetterThatHadArrivedIsListedOnceItsDestinationIsWhole(t *testing.T) {
+	knownissue.Expect(t, "A failed message that had reached a node just before its lost disk can be dropped")
+	w := halfOpenTowns(t, 1)
+	w.Run(5 * time.Second)
+	underWay := w.write(0, "m1")
+	for w.Node("clinic").Status().Mail.Unread == 0 {
+		w.Run(100 * time.Microsecond)
+	}
+	w.each(func(friend identity.Name) { w.Cut("home", friend) }, "h1", "h2", "h3")
+	w.IgnoreInbox("clinic", true)
+	w.drownClinic("c3")
+	w.each(func(friend identity.Name) { w.Restore("home", friend) }, "h1", "h2", "h3")
+	later := w.write(0, "m2")
+	w.cancels(underWay[0])
+	w.Run(time.Minute)
+	w.Start("c3")
+	w.opens("clinic")
+	w.IgnoreInbox("clinic", false)
+	w.become(resumption, "delivered", later...)
+	w.reads(resumption, "m1", "m2")
 }

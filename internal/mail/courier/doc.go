@@ -46,5 +46,5 @@
 //	            version mark, size v, fingerprint 8, age in ms v, hops so far v, and a 1 if it is the rest of a pouch
 //	0x71 piece  transfer 4, index v, age in ms v, up to 768 bytes
 //	0x72 reply  transfer 4, try 1, status 1, first missing piece v, congested 1, and perhaps a 1, its blind term plus 1,
-//	            whether it has a receipt 1, and the size that it would take v
+//	            whether it has a receipt or a recall 1, and the size that it would take v
 package courier

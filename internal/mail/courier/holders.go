@@ -34,6 +34,12 @@ func (c charge) covers(m *outbox.Letter) bool {
 	return (c.most.None() || !c.most.Less(m.Number())) && (m.FailedAt().None() || c.cleared.Less(m.FailedAt()))
 }
 
+// mayBring reports whether a failed letter may still arrive by way of a holder. One that has a later pouch may have handed
+// the earlier on, which matters unless the letter's time is up.
+func (h holder) mayBring(m *outbox.Letter, clock time.Duration) bool {
+	return h.covers(m) && (h.upTo.None() || h.past != 0 && m.HasTime(clock))
+}
+
 // custody is what is stored of an errand.
 type custody struct {
 	holders []holder  // by name
@@ -78,7 +84,7 @@ func (e *errand) hear(h *holder, w word) {
 func (s *sender) noteHolder(now time.Duration, e *errand, o *offer, p *pouch, upTo mark.Mark) {
 	h := s.holder(e, o.courier, p)
 	before := *h
-	if e.hear(h, o.word); !upTo.None() && o.word.past != 0 && !o.word.receipts {
+	if e.hear(h, o.word); !upTo.None() && o.word.past != 0 && !o.word.owes {
 		h.cleared = p.failedBy
 	}
 	if h.upTo = upTo; *h != before {

@@ -106,9 +106,9 @@ const (
 
 // A word is what a taker adds to its status. It is zero from v0.5.
 type word struct {
-	past     mark.Term // never 0, and another once a lost disk may have taken some of its records
-	receipts bool      // it has one for the pouch's sender
-	room     int       // the largest size that it would take in place of a parcel that it declines
+	past mark.Term // never 0, and another once a lost disk may have taken some of its records
+	owes bool      // see shelf.owes
+	room int       // the largest size that it would take in place of a parcel that it declines
 }
 
 // A message is one datagram of a transfer. What follows an offer or a reply is skipped.
@@ -142,7 +142,7 @@ func (m *message) encode() []byte {
 		return append(wire.AppendMillis(binary.AppendUvarint(b, uint64(m.index)), m.age), m.piece...)
 	}
 	if b = wire.AppendBool(binary.AppendUvarint(append(b, m.probe, byte(m.status)), uint64(m.index)), m.congested); m.word != (word{}) {
-		b = binary.AppendUvarint(wire.AppendBool(m.word.past.Append(append(b, 1)), m.word.receipts), uint64(m.word.room))
+		b = binary.AppendUvarint(wire.AppendBool(m.word.past.Append(append(b, 1)), m.word.owes), uint64(m.word.room))
 	}
 	return b
 }

@@ -191,7 +191,7 @@ func TestAPouchCrossesAWayThatLosesRepeatsAndReorders(t *testing.T) {
 		d.given("a", pouchOf("a", to, 1), data)
 		d.Boot(d.Own.Memory, disk.Origin{})
 		var got bucket
-		far := taker{common: &common{Config: Config{Office: d}, log: d.Log}, from: map[identity.Name]*intake{}, keeps: new(shelf).keeps, receiverOf: func(identity.Name, *label) receiver { return &got }}
+		far := taker{common: &common{Config: Config{Office: d}, log: d.Log}, from: map[identity.Name]*intake{}, owes: new(shelf).keeps, receiverOf: func(identity.Name, *label) receiver { return &got }}
 		cross := func(messages []message, arrive func(message)) {
 			for _, i := range dice.Perm(len(messages)) {
 				for range [...]int{0, 1, 1, 1, 1, 1, 1, 1, 1, 2}[dice.IntN(10)] {

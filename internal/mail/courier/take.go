@@ -67,7 +67,7 @@ type intake struct {
 type taker struct {
 	*common
 	receiverOf func(peer identity.Name, l *label) receiver
-	keeps      func(slot) bool
+	owes       func(slot) bool
 
 	from    map[identity.Name]*intake
 	due     timers.Heap[*intake]
@@ -162,7 +162,7 @@ func (t *taker) reply(now time.Duration, in *intake, probe byte, congested bool)
 		m.status = in.status
 	}
 	if probe != 0 || m.status != goOn {
-		m.word = word{t.log.Past.Blind() + 1, t.keeps(in.opposite()), in.room}
+		m.word = word{t.log.Past.Blind() + 1, t.owes(in.slot), in.room}
 	}
 	t.Office.SendWith(now, in.peer, post.Signal, m.encode(), post.Hints{})
 }

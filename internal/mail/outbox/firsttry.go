@@ -56,7 +56,7 @@ func (d Door) ProvesFirstTry(offer *mail.Offer) bool { return d.o.provesFirstTry
 
 // mayRepeatUnseen reports whether a letter may have had an earlier try that neither end can see now.
 func (o *Outbox) mayRepeatUnseen(m *message) bool {
-	if m == nil || m.to.halfOpenIn == 0 || !m.tag.Keyed() || m.firstTry || m.left || o.hasEveryKey() {
+	if m == nil || m.to.halfOpenIn == 0 || !m.tag.Keyed() || m.firstTry || o.hasEveryKey() {
 		return false
 	}
 	shared, _ := o.author.Shared(m.shared)

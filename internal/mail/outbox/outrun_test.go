@@ -9,10 +9,15 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// overtake has one letter stand for an alert's lost one, and another follow it.
+// overtake has one letter stand for an alert's lost one, which may have left, and another follow it.
 func (s *script) overtake() {
+	s.offer(1, 1, time.Hour)
+	s.overtakeFirst()
+}
+
+func (s *script) overtakeFirst() {
 	s.absent = true
-	s.offer(2, 1, time.Hour)
+	s.offer(1, 1, time.Hour)
 	s.o.stand(s.Now, s.o.catalog.byNumber[s.numbers[1]], overtaken)
 	s.Wait(time.Second)
 	s.absent = false
@@ -116,4 +121,40 @@ func TestAnOutrunLetterWaitsForItsDeadlineThoughManyHaveFollowedToACrowdedDestin
 	if s.deliverMany(); !s.o.catalog.byNumber[s.numbers[1]].pending() {
 		t.Error("it has failed")
 	}
+}
+
+func TestAnOutrunLetterThatNeverLeftWaitsForItsDeadlineAndKeepsNoVerdicts(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	s.offer(1, 1, time.Hour)
+	s.overtakeFirst()
+	s.say(letter.Missing, 1)
+	s.say(letter.Taken, 2)
+	s.head.Crowded = true
+	s.deliverMany()
+	s.restart()
+	s.offer(1, 1, time.Hour)
+	first := s.o.catalog.byNumber[s.numbers[1]]
+	if oldest := s.requests[0].Oldest; !first.pending() || !s.numbers[2].Less(oldest) {
+		t.Fatalf("pending is %t, and the destination must remember from %v on", first.pending(), oldest)
+	}
+	s.say(letter.Taken, len(s.numbers)-1)
+	s.Wait(time.Hour)
+	if s.say(letter.Forgotten, 1); first.verdict != letter.Refused {
+		t.Errorf("its verdict is %v", first.verdict)
+	}
+}
+
+func TestARepeatedLetterThatMayHaveArrivedIsAskedAboutByItsFormerNumber(t *testing.T) {
+	s := newScript(t)
+	s.offerKeyed("a", time.Hour)
+	s.overtakeFirst()
+	s.offerKeyed("a", time.Hour)
+	s.restart()
+	if s.sent("2.0 after 0, query 1 after 2"); s.requests[0].Oldest != s.numbers[1] {
+		t.Errorf("the destination may forget up to %v", s.requests[0].Oldest)
+	}
+	s.say(letter.Taken, 1)
+	s.Wait(time.Second)
+	s.outcomes("3 delivered")
 }
