@@ -119,7 +119,7 @@ func TestACancelReachesCouriersThatWereOffThoughAllRestart(t *testing.T) {
 			w.t.Fatalf("it says that %v may still deliver it", got)
 		}
 		w.Start("h1")
-		w.within(resumption, "h1 to open", func() bool { return w.parcelsAt("h1") == 1 })
+		w.opens("h1")
 		w.within(resumption, "h1 to hear", func() bool { return w.parcelsAt("h1") == 0 })
 		w.Run(time.Second)
 		if got := w.carriage(id).Couriers; !slices.Equal(got, []identity.Name{"h1"}) {

@@ -109,7 +109,6 @@ func TestAFailedLetterThatHadArrivedIsListedOnceItsDestinationIsWhole(t *testing
 		w.Run(100 * time.Microsecond)
 	}
 	w.each(func(friend identity.Name) { w.Cut("home", friend) }, "h1", "h2", "h3")
-	w.IgnoreInbox("clinic", true)
 	w.drownClinic("c3")
 	w.each(func(friend identity.Name) { w.Restore("home", friend) }, "h1", "h2", "h3")
 	later := w.write(0, "m2")
@@ -117,7 +116,6 @@ func TestAFailedLetterThatHadArrivedIsListedOnceItsDestinationIsWhole(t *testing
 	w.Run(time.Minute)
 	w.Start("c3")
 	w.opens("clinic")
-	w.IgnoreInbox("clinic", false)
 	w.become(resumption, "delivered", later...)
 	w.reads(resumption, "m1", "m2")
 }

@@ -71,7 +71,7 @@ func (s *Sender) owedBeforeLoss(now time.Duration, to identity.Name) bool {
 		if !found || r.verdict != 0 || s.old.ended[number] || s.door.WroteAfter(number, to) || s.door.HadKey(s.keyOf(r)) {
 			continue
 		}
-		if age, _ := s.log.SinceOld(now, a.accepted); age < a.due-a.accepted {
+		if age, _ := s.log.SinceOld(now, a.accepted); age < a.due-a.accepted || s.log.AwaitsOld(none) { // that may bring the note which times it
 			return true
 		}
 	}

@@ -36,3 +36,27 @@ func TestAHalfOpenNodeStartsOnlyAnAlertWhoseKeyIsProvablyNew(t *testing.T) {
 		}
 	}
 }
+
+// A search of each old list for each name of a new one would stall the node.
+func TestAnOldAlertsNamesAreLookedUpByTheirIndex(t *testing.T) {
+	s := newScript(t)
+	s.absent = true
+	alert := alertTo("water", 2*fewLetters)
+	if err := s.startAlert(alert); err != nil {
+		t.Fatal(err)
+	}
+	s.Wait(time.Second)
+	s.Friends[2].Dark = true
+	s.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+	s.Wait(12 * time.Second)
+	last := alert.Names[len(alert.Names)-1]
+	if !s.alerts.owedBeforeLoss(s.Now, last) {
+		t.Fatal("nothing is owed")
+	}
+	for _, a := range s.alerts.old.byMark {
+		a.byID = nil
+	}
+	if s.alerts.owedBeforeLoss(s.Now, last) {
+		t.Error("the list was searched")
+	}
+}

@@ -237,3 +237,15 @@ func TestAnEntryThatIsFreedOutOfTurnCoversAClaimIfItsSenderHasNoUnreadOne(t *tes
 		}
 	}
 }
+
+// It passes the entries of other trays unread.
+func TestAPersonsCursorCoversNoClaimOnAnothersEntry(t *testing.T) {
+	s := newScript(t)
+	s.hears("1 taken", take(1, 0))
+	last, cursor := mark.Mark(s.position()), s.reads("1")
+	s.drown()
+	if _, err := s.in.ReadTray(s.Now, 1000, &cursor, &feed.Names{}, 1); err != nil {
+		t.Fatal(err)
+	}
+	s.claims(letter.Claim{Position: last}, letter.Unread)
+}

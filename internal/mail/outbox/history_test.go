@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/logtest"
 )
@@ -129,5 +130,26 @@ func TestALetterOfAHalfOpenNodeIsNoOrphanThoughOlderHistoryIsLost(t *testing.T) 
 	s.absent = false
 	if s.Wait(10 * time.Second); s.Log.Era() == 0 || len(s.items()) == 0 || !s.items()[0].Orphan.Since.None() {
 		t.Errorf("in era %d: %+v", s.Log.Era(), s.items()[:min(1, len(s.items()))])
+	}
+}
+
+func TestACursorFromAHalfOpenTermIsToldOfOlderOutcomesThatItHasMissed(t *testing.T) {
+	s := newScript(t)
+	s.Own.Size = 1 << 20
+	s.offer(1, 1, time.Hour)
+	s.say(letter.Taken, 1)
+	s.drown()
+	s.Own.Size = 1 << 20
+	var c feed.Cursor
+	for range s.Log.Memory()/100 + 1 {
+		s.offer(100, 1, time.Hour)
+		s.takeAll()
+		s.Wait(time.Second)
+		if _, err := s.o.Outcomes(&c, &feed.Names{}, 1000); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s.becomeWhole(); !s.o.Missed(&c) {
+		t.Error("it is not told")
 	}
 }

@@ -53,3 +53,16 @@ func TestAStampLastsThroughARestartButNotThroughASecondLoss(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABatchTakesNoLaterMailToANameAfterAKeyThatWaits(t *testing.T) {
+	s := newScript(t)
+	s.drown()
+	batch := mail.Batch{}
+	for _, key := range []string{"no stamp", ""} {
+		var got error
+		s.o.Send(s.Now, s.Now, &mail.Offer{To: "far", IdempotencyKey: key, Deadline: time.Hour, Batch: batch}, func(_ mail.Accepted, err error) { got = err })
+		if s.Wait(time.Second); got != ErrKeyWaits {
+			t.Errorf("the key %q gets %v", key, got)
+		}
+	}
+}
