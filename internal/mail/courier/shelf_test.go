@@ -274,17 +274,27 @@ func TestARepeatedWithdrawalIsAcceptedOnlyOnceTheFirstIsSynced(t *testing.T) {
 	d.answers(goOn, "a", pouchOf("a", "x", 3), 0, 0)
 }
 
-func TestAHalfOpenCourierConfirmsNoWithdrawal(t *testing.T) {
-	d := newDepot(t, mail.Friends)
-	d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
-	d.Wait(time.Second)
-	d.Friends[2].Dark = true
-	d.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
-	if d.Wait(12 * time.Second); !d.Log.HalfOpen() {
-		t.Fatal("it is not half open")
+func TestAHalfOpenCourierHeedsAWithdrawalButDoesNotConfirmIt(t *testing.T) {
+	for _, named := range [][]identity.Name{nil, {"shelter"}} {
+		d := newDepot(t, mail.Friends)
+		d.around.Named = named
+		d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
+		d.Wait(time.Second)
+		d.Friends[2].Dark = true
+		d.Boot(&disk.Memory{}, disk.Origin{Suspect: "wiped"})
+		if d.Wait(12 * time.Second); !d.Log.HalfOpen() {
+			t.Fatal("it is not half open")
+		}
+		d.answers(notNow, "a", pouchOf("a", "x", 2), 0, 0)
+		d.around.Named = nil
+		for version := range uint64(20) { // so that its log is trimmed
+			d.answers(accepted, "b", pouchOf("b", "x", 1+version), 100_000, 1)
+		}
+		d.Friends[2].Dark = false
+		d.Wait(time.Minute)
+		at := slot{from: "a", to: "x"}
+		if shelf := &d.service.shelf; d.Log.HalfOpen() || shelf.keeps(at) || shelf.keeps(at.recall()) != (named != nil) {
+			t.Errorf("with the couriers %v, it holds %v", named, shelf.parcels)
+		}
 	}
-	d.answers(notNow, "a", pouchOf("a", "x", 2), 0, 0)
-	d.Friends[2].Dark = false
-	d.Wait(time.Minute)
-	d.answers(accepted, "a", pouchOf("a", "x", 2), 0, 0)
 }
