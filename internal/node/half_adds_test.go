@@ -119,3 +119,29 @@ func TestAFailedLetterThatHadArrivedIsListedOnceItsDestinationIsWhole(t *testing
 	w.become(resumption, "delivered", later...)
 	w.reads(resumption, "m1", "m2")
 }
+
+// Only h1 has the first pouch, and it is off while home is half open and gives h2 another.
+func TestACancelReachesACourierFromBeforeItsSenderWasHalfOpen(t *testing.T) {
+	w := halfOpenTowns(t, 1)
+	w.Run(5 * time.Second)
+	w.each(w.Kill, "clinic", "h2", "h3")
+	id := w.accept(byCourier("m1", 0)).ID
+	w.handsOver(id, "h1")
+	w.Run(5 * time.Second)
+	w.Kill("h1")
+	w.restart("home", w.Wipe)
+	w.Start("h2")
+	w.opensHalf("home")
+	w.handsOver(w.accept(byCourier("m2", 0)).ID, "h2")
+	w.SetCouriers("h1", mail.CourierSettings{CarryFor: mail.Nobody})
+	w.each(w.Start, "h1", "h3")
+	w.opens("home")
+	w.trims("home")
+	w.restart("home")
+	w.opens("home")
+	w.cancels(id)
+	w.Run(resumption)
+	w.each(w.Kill, "home", "h2", "h3")
+	w.Start("clinic")
+	w.reads(resumption)
+}

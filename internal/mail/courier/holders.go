@@ -34,6 +34,15 @@ func (c charge) covers(m *outbox.Letter) bool {
 	return (c.most.None() || !c.most.Less(m.Number())) && (m.FailedAt().None() || c.cleared.Less(m.FailedAt()))
 }
 
+// with covers all that either does.
+func (c charge) with(other charge) charge {
+	both := charge{cleared: mark.Min(c.cleared, other.cleared)}
+	if !c.most.None() && !other.most.None() {
+		both.most = mark.Max(c.most, other.most)
+	}
+	return both
+}
+
 // mayBring reports whether a failed letter may still arrive by way of a holder. One that has a later pouch may have handed
 // the earlier on, which matters unless the letter's time is up.
 func (h holder) mayBring(m *outbox.Letter, clock time.Duration) bool {
@@ -199,17 +208,35 @@ func (s *sender) setRecord(e *errand, record maillog.Record) {
 	e.record, e.cost, s.live = record.Mark, cost, s.live+cost-e.cost
 }
 
-func (s *sender) openHolders(record maillog.Record) {
+func (s *sender) openHolders(now time.Duration, record maillog.Record) {
 	r := wire.NewReader(record.Data[1:])
 	e := s.errands[identity.ReadName(r)]
 	if e == nil {
 		return
 	}
+	earlier := e.custody
 	e.custody.read(r, record.Data[0] == kindHolders)
 	for i := 0; record.Data[0] == kindKeylessHolders && i < len(e.holders); i++ {
 		e.holders[i].keys = s.Self.Notices.Generation(e.holders[i].name)
 	}
-	s.setRecord(e, record)
+	if s.setRecord(e, record); !earlier.record.None() {
+		e.custody.add(earlier)
+		s.storeHolders(now, e, maillog.Last)
+	}
+}
+
+// add takes what a half-open node had lacked. A holder that is known to have a later pouch has dropped the earlier.
+func (c *custody) add(earlier custody) {
+	for _, h := range earlier.holders {
+		if i, found := c.find(h.name); !found {
+			c.holders = slices.Insert(c.holders, i, h)
+		} else if c.holders[i].upTo.None() {
+			c.holders[i].charge = c.holders[i].with(h.charge)
+		}
+	}
+	if earlier.lost != (charge{}) {
+		c.lost = cmp.Or(c.lost, earlier.lost).with(earlier.lost)
+	}
 }
 
 // withWords follows the blind term, unless the record has only each holder's name, upTo, keys and most. No name begins so.

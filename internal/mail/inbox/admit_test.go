@@ -249,3 +249,21 @@ func TestAPersonsCursorCoversNoClaimOnAnothersEntry(t *testing.T) {
 	}
 	s.claims(letter.Claim{Position: last}, letter.Unread)
 }
+
+func TestNoLetterIsShutOutForADormantPerson(t *testing.T) {
+	s := newScript(t)
+	s.drown()
+	s.in.TrayOf = func(time.Duration, mail.Fields, time.Duration, letter.Postmark) (mail.Tray, bool) {
+		return mail.DormantTray, true
+	}
+	s.claims(letter.Claim{})
+	hers, trailer := take(1, 0), letter.TrailerOf(&mail.Fields{Person: "ana"})
+	hers.Size = 1 + len(trailer)
+	hers.Cut([]byte{1}, trailer, 0)
+	s.hears("", hers)
+	s.Wait(2 * shutAfter)
+	s.claims(letter.Claim{})
+	if v := s.in.source("far").visit; v.next() == nil || !s.in.shutOut(s.Now, v).None() {
+		t.Error("the letter does not wait")
+	}
+}
