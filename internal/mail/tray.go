@@ -21,7 +21,7 @@ const (
 	PorterTray
 	// MaxTray is the highest of a person.
 	MaxTray Tray = 1<<40 - 1
-	// DormantTray stands for anybody whom a half-open node has not been given since its loss. It takes no mail.
+	// DormantTray stands for anybody whom a node has not been given since its loss, while it is half open or its keys are new. It takes no mail.
 	DormantTray = MaxTray + 1
 	// OnLoan is added to a tray that a half-open node has given to a name. The name may turn out to have another.
 	OnLoan = 2 * DormantTray

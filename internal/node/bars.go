@@ -13,7 +13,7 @@ type Bar string
 // The bars.
 const (
 	Revoked  Bar = "revoked"  // no keys have the name
-	Conflict Bar = "conflict" // two keys have it, and this node has used neither
+	Conflict Bar = "conflict" // two keys have it, and this node has used neither; or a node and a role have it
 )
 
 // Barred returns what bars a name.
@@ -21,7 +21,7 @@ func (n *Node) Barred(name identity.Name) Bar {
 	switch {
 	case n.self.Notices.Revoked(name):
 		return Revoked
-	case n.post.Disputed(name):
+	case n.post.Disputed(name), name != n.self.Certificate.Name && n.mail.Contested(name):
 		return Conflict
 	}
 	return ""
@@ -30,7 +30,7 @@ func (n *Node) Barred(name identity.Name) Bar {
 // conflicts has the node's own name also after a notice that keeps its keys, as the folder that lacks them can issue.
 // That settles nothing for this node, whose mail is of an earlier generation.
 func (n *Node) conflicts() []identity.Name {
-	names, own := n.post.Conflicts(), n.self.Certificate
+	names, own := append(n.post.Conflicts(), n.contested()...), n.self.Certificate
 	if n.self.Notices.Generation(own.Name) > n.self.Generation && !n.self.Notices.Overrule(own) {
 		names = append(names, own.Name)
 	}

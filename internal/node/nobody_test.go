@@ -113,3 +113,25 @@ func TestCouriersBringBackThatThereIsNoSuchPerson(t *testing.T) {
 		}
 	})
 }
+
+func TestMailForTheGuestsOfANodeWithNewKeysWaitsADayForThem(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.Kill("clinic")
+	write := func(person string) string {
+		return w.accept(mail.Offer{To: "clinic", Deadline: 48 * time.Hour, Fields: mail.Fields{Person: person}}).ID
+	}
+	hers, mistyped, owners := write(firstAna.Name), write("anna"), write("")
+	w.Replace("clinic")
+	w.Start("clinic")
+	w.become(time.Minute, "delivered", owners)
+	w.Run(time.Hour)
+	w.restart("clinic")
+	w.opens("clinic")
+	w.adds(firstAna, nil)
+	w.become(time.Minute, "delivered", hers)
+	if w.Run(22 * time.Hour); w.state(mistyped) != "pending" {
+		t.Errorf("the other letter is %s", w.state(mistyped))
+	}
+	w.Run(2 * time.Hour)
+	w.failsForNobody("expired", mistyped)
+}

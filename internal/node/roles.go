@@ -7,3 +7,13 @@ func (n *Node) Role(name identity.Name) (_ identity.Role, is bool) { return n.se
 
 // ServedBy returns the member that has taken a message to a role, or "" if the node does not remember one.
 func (n *Node) ServedBy(id string) identity.Name { return n.mail.ServedBy(id) }
+
+// contested returns the roles whose names this node knows as those of nodes too.
+func (n *Node) contested() (names []identity.Name) {
+	for _, d := range n.self.Notices.Decrees() {
+		if name := identity.Name(d.Subject); d.Kind == identity.RoleDecree && n.mail.Contested(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -9,6 +9,7 @@ import (
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 )
 
 func TestADismissedMemberGetsItsOwnMailAndNoLetterThatHadNotLeft(t *testing.T) {
@@ -108,5 +109,84 @@ func TestALetterThatFailsWithItsRoleNeedsOneMembersRefusal(t *testing.T) {
 		if net.Run(time.Minute); stateAtHome(net, answer.ID).Reason != mail.Expired {
 			t.Errorf("seed %d: it is %+v", seed, stateAtHome(net, answer.ID))
 		}
+	}
+}
+
+func TestAHalfOpenSendersLetterPassesAMemberThatOldMailWaitsFor(t *testing.T) {
+	net := townWithNurse(t, 0)
+	net.Kill("first")
+	net.Send("home", offer("first", 10))
+	net.Run(10 * time.Second)
+	toEach(net.Kill, "home", "mast")
+	net.Wipe("home")
+	toEach(net.Start, "home", "first")
+	net.Run(time.Minute)
+	servedBy(t, net, toNurse(""), "second", 10*time.Second)
+}
+
+func proclaimRole(t *testing.T, net *sim.Network, name identity.Name, serial uint64, members ...identity.Name) {
+	t.Helper()
+	if err := net.Proclaim("hub", net.Decree(identity.RoleDecree, string(name), serial, identity.Role{Members: members}.Body())); err != nil {
+		t.Fatal(err)
+	}
+	net.Run(5 * time.Second)
+}
+
+func TestMailWaitsWhileARoleHasANodesName(t *testing.T) {
+	for seed, holder := range []identity.Name{"third", "first", "third", "first"} {
+		net := townOfClinics(t, sim.Options{Seed: uint64(seed), Check: true}, 5*ms, 10_000)
+		deliver(t, net, "home", "third", 10*time.Second)
+		proclaimRole(t, net, "third", 1, "first", "third")
+		answer, own := net.Send("home", offer("third", 10)), net.Send("third", offer("third", 10))
+		if net.Run(time.Second); seed >= 2 {
+			net.Kill("home")
+			net.Start("home")
+		}
+		net.Run(time.Minute)
+		if answer.Err != nil || own.Err != nil || len(net.Inbox("first")) != 0 || len(net.Inbox("third")) != 2 || net.Node("home").Barred("third") != node.Conflict {
+			t.Fatalf("seed %d: %v, %v; the member has %d letters, and the node %d", seed, answer.Err, own.Err, len(net.Inbox("first")), len(net.Inbox("third")))
+		}
+		for _, name := range []identity.Name{"home", "third", "hub"} {
+			if conflicts := net.Node(name).Status().Conflicts; !slices.Equal(conflicts, []identity.Name{"third"}) {
+				t.Errorf("seed %d: %s warns of %v", seed, name, conflicts)
+			}
+		}
+		if holder == "third" {
+			proclaimRole(t, net, "third", 2)
+		} else {
+			net.Announce("hub", net.Revoke("third"))
+		}
+		net.Run(30 * time.Second)
+		if !slices.Contains(idsAt(net, holder), answer.ID) || lettersAtClinics(net) != 3 || net.Node("home").Status().Conflicts != nil {
+			t.Errorf("seed %d: %s lacks the letter, which waits for %v", seed, holder, waitsAtHome(net))
+		}
+	}
+}
+
+func TestARolePassesMembersThatAreRoles(t *testing.T) {
+	net := townOfClinics(t, sim.Options{Seed: 1, Check: true}, 5*ms, 10_000)
+	proclaimRole(t, net, "pharmacy", 1, nurse, "first")
+	proclaimRole(t, net, nurse, 2, nurse, "pharmacy", "second")
+	servedBy(t, net, toNurse(""), "second", 30*time.Second)
+	servedBy(t, net, toNurse("a"), "second", 30*time.Second)
+}
+
+func TestKeysThatEndInTwoRolesNamesAreNoRepeatsUnderNewKeys(t *testing.T) {
+	net := townWithNurse(t, 0)
+	proclaimRole(t, net, "pharmacy", 2, "first")
+	write := func(roles ...identity.Name) {
+		for _, role := range roles {
+			net.Send("home", mail.Offer{To: role, Body: []byte("we are flooded"), IdempotencyKey: "storm-7 " + string(role)})
+			net.Run(30 * time.Second)
+		}
+	}
+	write(nurse)
+	net.Kill("home")
+	net.Replace("home")
+	net.Start("home")
+	net.Run(time.Minute)
+	write("pharmacy", nurse)
+	if got := net.Inbox("first"); lettersAtClinics(net) != 2 || got[1].Role != "pharmacy" {
+		t.Errorf("%d letters have arrived", lettersAtClinics(net))
 	}
 }

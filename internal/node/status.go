@@ -13,6 +13,7 @@ func (n *Node) Status() Status {
 		Friends:        n.friendStatus(),
 		Mail:           n.mail.Status(n.advancedAt),
 		Conflicts:      n.conflicts(),
+		Contested:      n.contested(),
 		Refusers:       n.post.Refusers(),
 		Reach:          n.directory.Reach(),
 		Landmark:       r.Landmark != 0,

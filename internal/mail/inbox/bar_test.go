@@ -66,3 +66,12 @@ func TestABarredLetterThatIsAskedAboutIsRefused(t *testing.T) {
 	s.hears("2 stopped, 2 refused", keyed(ask(letter.Query, 2)))
 	s.hears("7 refused", keyed(take(7, 0)))
 }
+
+// A sender that polls twice has a higher bar the second time, and a question of the first poll may come after that.
+func TestALatePeekBelowABarRefusesNoLetter(t *testing.T) {
+	s, peek := newScript(t), keyed(ask(letter.Query, 3))
+	peek.Peek = true
+	s.hears("5 stopped, 5 refused", barUpTo(5))
+	s.hears("3 missing", peek)
+	s.hears("7 taken", keyed(take(7, 0)))
+}

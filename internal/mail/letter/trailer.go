@@ -34,6 +34,7 @@ const (
 	kindPostmark
 	kindRole // it comes first, as such a letter is for no person
 
+	kindKeyRole = 0x7e // see [Trailer.WithRoleKey]
 	kindKeyHash = 0x7f // see [Trailer.WithKey]
 )
 
@@ -64,6 +65,25 @@ func (t Trailer) WithKey(o *mail.Offer) Trailer {
 	key, named := strings.CutSuffix(o.IdempotencyKey, " "+string(o.To))
 	sum := sha256.Sum256(wire.AppendBool([]byte(key), named))
 	return t + Trailer(wire.AppendBytes([]byte{kindKeyHash}, sum[:8]))
+}
+
+// WithRoleKey is WithKey for an offer to a role. One node may serve two, so a name that the hash leaves out goes before it.
+func (t Trailer) WithRoleKey(o *mail.Offer) Trailer {
+	if strings.HasSuffix(o.IdempotencyKey, " "+string(o.To)) {
+		t += Trailer(wire.AppendBytes([]byte{kindKeyRole}, wire.AppendID(nil, o.To.ID())))
+	}
+	return t.WithKey(o)
+}
+
+// WithoutRoleKey returns the trailer that v0.7 gave the same offer, as does a node that has not heard of the role.
+func (t Trailer) WithoutRoleKey() Trailer {
+	for r := wire.NewReader([]byte(t)); r.Len() > 0; {
+		before, kind := t[:len(t)-r.Len()], r.Byte()
+		if r.Bytes(r.Len()); kind == kindKeyRole {
+			return before + Trailer(r.Rest())
+		}
+	}
+	return t
 }
 
 // WithRole names the role that a letter was offered to, if any. That is no part of its tag or its fingerprint.

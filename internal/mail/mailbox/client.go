@@ -96,6 +96,9 @@ func (b *Box) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	return outcome, b.unlessOlder(now, err)
 }
 
+// Contested is [outbox.Outbox.Contested], or false while the log is closed.
+func (b *Box) Contested(name identity.Name) bool { return b.outbox != nil && b.outbox.Contested(name) }
+
 // ServedBy is [outbox.Outbox.ServedBy], or "" while the log is closed.
 func (b *Box) ServedBy(id string) identity.Name {
 	if b.outbox == nil {

@@ -15,12 +15,27 @@ func (o *Outbox) fingerprintOf(offer *mail.Offer) *letter.Fingerprint {
 	if o.log.Term().Generation() == 0 || offer.IdempotencyKey == "" {
 		return nil
 	}
-	return new(cmp.Or(letter.FingerprintOf(offer.Body, letter.TrailerOf(&offer.Fields).WithKey(offer)), letter.NoRepeat))
+	return new(cmp.Or(letter.FingerprintOf(offer.Body, o.keyedTrailer(offer)), letter.NoRepeat))
+}
+
+func (o *Outbox) keyedTrailer(offer *mail.Offer) letter.Trailer {
+	if o.roles.isRole(offer.To) {
+		return letter.TrailerOf(&offer.Fields).WithRoleKey(offer)
+	}
+	return letter.TrailerOf(&offer.Fields).WithKey(offer)
+}
+
+// earlierFingerprint is the one that a first try of a pending letter had under v0.7, or nil if that is the same as its own.
+func (o *Outbox) earlierFingerprint(m *message) *letter.Fingerprint {
+	if earlier := m.trailer.WithoutRoleKey(); earlier != m.trailer && m.fingerprint != nil {
+		return new(letter.FingerprintOf(o.body(m), earlier))
+	}
+	return nil
 }
 
 // shownFingerprint is none unless the destination is asked to refuse the letter. So it is for one that v0.6 has accepted.
 func (m *message) shownFingerprint() letter.Fingerprint {
-	if m.number.Term.Generation() == 0 || !m.bar && !m.cancelled() {
+	if m.number.Term.Generation() == 0 || !m.bar && !m.peek && !m.cancelled() {
 		return letter.Fingerprint{}
 	}
 	if _, moved := m.tag.FirstNumber(m.number); moved {

@@ -59,7 +59,7 @@ func (q *queue) hasRoomFor(w want) bool {
 
 // hesitates reports whether a letter would wait for the destination, which has not said that it lacks room.
 func (q *queue) hesitates(now time.Duration) bool {
-	return q.path.Silent() || q.claimant.waits() || q.owesVerdict(now) || !q.o.history.mayName(&message{to: q.to})
+	return q.path.Silent() || q.claimant.waits() || q.owesVerdict(now) || !q.o.history.mayName(&message{to: q.to}) || q.o.roles.bars(q.to.name)
 }
 
 // takes reports whether nothing speaks against handing the destination such a letter. A nil queue has heard nothing.

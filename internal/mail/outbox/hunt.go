@@ -51,12 +51,23 @@ const (
 // members are those that a letter can go to, in their order.
 func (h *hunt) members() []identity.Name {
 	role, _ := h.o.Self.Notices.Role(h.role)
-	return slices.DeleteFunc(role.Members, func(name identity.Name) bool { return name == h.o.name || h.o.Self.Notices.Revoked(name) })
+	if h.o.roles.isNode(h.role) {
+		return nil
+	}
+	return slices.DeleteFunc(role.Members, func(name identity.Name) bool { return h.isOwn(name) || h.o.Self.Notices.Revoked(name) })
 }
+
+func (h *hunt) isOwn(name identity.Name) bool { return name == h.o.name || name == h.role }
 
 func (h *hunt) over() bool {
 	q := h.o.queueOf(h.role)
-	return len(h.handed)+len(h.tied)+len(h.probes)+len(h.polls)+len(h.roll.letters) == 0 && (q == nil || q.empty() && q.outrun.letters == 0)
+	return len(h.handed)+len(h.tied)+len(h.probes)+len(h.polls)+len(h.roll.letters) == 0 && (q == nil || q.empty() && q.outrun.letters == 0 || h.leavesToNode(q))
+}
+
+// leavesToNode reports whether the role's name is a node's too, and none of the letters that wait for it was taken for the role's.
+func (h *hunt) leavesToNode(q *queue) bool {
+	forRole := func(m *message) bool { return m.to == q.to && m.role != "" && m.unsettled != nil && m.final == nil }
+	return h.o.roles.isNode(h.role) && !slices.ContainsFunc(h.o.lineup.unsettled, forRole)
 }
 
 // firstWaiting is the next letter in the role's own queue, or nil.

@@ -43,7 +43,7 @@ const mostPolls = 16
 // polled are the names that may have had a letter to the role. It also reports whether revoked ones may have, which cannot be asked.
 func (h *hunt) polled() (names []identity.Name, someRevoked bool) {
 	role, _ := h.o.Self.Notices.Role(h.role)
-	names = slices.DeleteFunc(append(role.Members, role.Former...), func(name identity.Name) bool { return name == h.o.name })
+	names = slices.DeleteFunc(append(role.Members, role.Former...), h.isOwn)
 	return slices.DeleteFunc(slices.Clone(names), h.o.Self.Notices.Revoked), slices.ContainsFunc(names, h.o.Self.Notices.Revoked)
 }
 
@@ -64,11 +64,14 @@ func (h *hunt) advancePolls(now time.Duration) {
 		}
 		return true
 	})
-	if q == nil || !o.roles.isRole(h.role) || !o.HasNotices(now) {
+	if _, known := o.Self.Notices.Role(h.role); q == nil || !known || !o.HasNotices(now) {
 		return
 	}
 	for _, letters := range [...]*chain{&q.open, &q.outrun, &q.cancelled, &q.unheard} {
 		for m, n := letters.first, 0; m != nil && n < mostPolls && o.log.Room(maillog.Small, 0); m, n = m.after, n+1 {
+			if m.posting == tied && !slices.Contains(h.members(), h.only[m]) {
+				m.posting = astray
+			}
 			needed := m.role != "" && (m.posting.needsPoll() || !m.pending())
 			if needed && !slices.ContainsFunc(h.polls, func(p *poll) bool { return p.letter == m }) {
 				h.polls = append(h.polls, newPoll(now, o, m, names))
@@ -79,6 +82,7 @@ func (h *hunt) advancePolls(now time.Duration) {
 
 func newPoll(now time.Duration, o *Outbox, m *message, names []identity.Name) *poll {
 	p := &poll{letter: m, failed: !m.pending(), ballots: make([]ballot, len(names))}
+	delete(o.roles.hunt(m.role).only, m)
 	if m.posting != doubted && m.posting != free {
 		m.posting = astray
 	}
@@ -89,12 +93,18 @@ func newPoll(now time.Duration, o *Outbox, m *message, names []identity.Name) *p
 		query.message.tag, query.message.fingerprint = m.tag, m.fingerprint
 		return query
 	}
+	var earlier *letter.Fingerprint
+	if !p.failed {
+		earlier = o.earlierFingerprint(m)
+	}
 	for i, name := range names {
 		b := &p.ballots[i]
 		b.bar, b.end = ask(name, bar), ask(name, end)
 		b.bar.message.bar, b.bar.message.accepted, b.bar.Since = true, m.accepted, m.place()
 		if b.bar.Heard = func(_ time.Duration, barred bool) { b.hear(m, barred) }; p.failed {
 			b.end.message.lapse = &event{}
+		} else {
+			b.end.message.peek, b.end.message.fingerprint = true, earlier
 		}
 	}
 	return p
@@ -125,6 +135,24 @@ func (b *ballot) hear(m *message, barred bool) {
 // ended reports whether the member has refused the message for good.
 func (b ballot) ended() bool {
 	return b.end.verdict == letter.Refused || b.end.verdict == letter.Stopped
+}
+
+func (b ballot) inDoubt() bool { return b.answer == mayHaveHad || b.end.verdict == letter.Unknown }
+
+// tookALookalike is for a member that has given its bar. What it took from v0.7 may be a first try, or a letter to another of its roles.
+func (b ballot) tookALookalike() bool {
+	return b.end.verdict == letter.Taken || b.end.verdict == letter.Uncopied
+}
+
+// soleDoubter returns the one member that cannot rule out a first try from older keys, as v0.6 cannot, if all the others have.
+// The letter can go to that one as it would by its name, since a member knows a repeat by its content.
+func (p *poll) soleDoubter(h *hunt) identity.Name {
+	m, i := p.letter, slices.IndexFunc(p.ballots, ballot.inDoubt)
+	if i < 0 || p.failed || m.posting != astray || m.left || m.fingerprint == nil || !slices.Contains(h.members(), p.ballots[i].bar.To) ||
+		slices.ContainsFunc(p.ballots[i+1:], ballot.inDoubt) || slices.ContainsFunc(p.ballots, ballot.tookALookalike) {
+		return ""
+	}
+	return p.ballots[i].bar.To
 }
 
 // complete takes whether the letter has failed.
@@ -164,7 +192,12 @@ func (p *poll) conclude(now time.Duration, h *hunt, someRevoked bool) bool {
 		p.settle(now, o, letter.Refused, m.to)
 	case some(func(b ballot) bool { return !b.complete(p.failed) }):
 		return false
-	case some(func(b ballot) bool { return b.answer == mayHaveHad || b.end.verdict == letter.Unknown }), m.left && someRevoked:
+	case p.soleDoubter(h) != "":
+		if h.only == nil {
+			h.only = map[*message]identity.Name{}
+		}
+		m.posting, h.only[m] = tied, p.soleDoubter(h)
+	case some(ballot.inDoubt), some(ballot.tookALookalike), m.left && someRevoked:
 		for _, b := range p.ballots {
 			h.revival.pass(b.bar.To, m.place())
 		}

@@ -13,7 +13,7 @@ func (o *Outbox) getsPostmark(offer *mail.Offer) bool {
 }
 
 func (o *Outbox) newTrailer(offer *mail.Offer) letter.Trailer {
-	trailer := letter.TrailerOf(&offer.Fields).WithKey(offer)
+	trailer := o.keyedTrailer(offer)
 	if !o.getsPostmark(offer) {
 		return trailer
 	}

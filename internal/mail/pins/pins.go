@@ -48,6 +48,9 @@ func New(log *maillog.Log, office Office) *Set {
 
 // Of returns the key that a name is pinned to.
 func (s *Set) Of(id wire.ID) (_ post.KeyHint, pinned bool) {
+	if s == nil {
+		return 0, false
+	}
 	p, pinned := s.byID[id]
 	return p.key, pinned
 }
