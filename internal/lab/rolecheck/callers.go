@@ -27,6 +27,7 @@ type Set struct {
 	Scenario *scenario.Scenario
 	Seed     uint64
 	Members  []int // at first, or nil to have them drawn
+	Changes  int   // how often the role gets others of those, or ends; with 0 it may change once
 	// Net is set before the scenario plays.
 	Net *sim.Network
 	// Log, if set, is told of each call and its answer.
@@ -58,7 +59,8 @@ type letter struct {
 	cancelled         bool
 	states            []state
 	againAt, cancelAt time.Duration // or 0
-	awaitedFrom       *node.Node    // the process that has yet to answer a try
+	watched
+	awaitedFrom *node.Node // the process that has yet to answer a try
 }
 
 type state struct {
@@ -81,6 +83,7 @@ type caller struct {
 	times []time.Duration // at which it has yet to write
 	keyed float64
 	own   []*letter
+	heard []hearing
 }
 
 // Start is [sim.Options.Programs].
@@ -104,6 +107,9 @@ func (s *Set) Start(index int, clock func() time.Duration) sim.Program {
 			at = draw.OneOf(d, faults...).At + d.Duration(time.Millisecond, 30*time.Second)*draw.OneOf[time.Duration](d, -1, 1)
 		}
 		c.times = append(c.times, min(at, s.Scenario.LastRow()))
+	}
+	for _, r := range s.rosters[1:][:s.Changes] {
+		c.times = append(c.times, r.from-d.Within(2*time.Second), r.from-d.Within(20*time.Second), r.from+d.Within(5*time.Second))
 	}
 	slices.Sort(c.times)
 	s.callers = append(s.callers, c)
@@ -134,10 +140,29 @@ func (s *Set) appoint() {
 			s.rosters[0].Members = append(s.rosters[0].Members, s.name(v))
 		}
 	}
-	if s.dice.Chance(0.2) {
+	if s.Changes > 0 {
+		s.drawChanges()
+	} else if s.dice.Chance(0.2) {
 		s.rosters = append(s.rosters, roster{s.dice.Within(s.Scenario.LastRow()), s.rosters[0].With(drawMembers())})
 	}
 	s.herald = draw.OneOf(s.dice, -1, -1, s.dice.IntN(len(s.Scenario.Nodes)))
+}
+
+// drawChanges gives the role to some of its first members at a time, in any order, or to none.
+func (s *Set) drawChanges() {
+	var times []time.Duration
+	for range s.Changes {
+		times = append(times, s.dice.Within(s.Scenario.LastRow()))
+	}
+	slices.Sort(times)
+	all := s.rosters[0].Members
+	for _, at := range times {
+		var members []identity.Name
+		for _, i := range s.dice.Perm(len(all))[:min(len(all), draw.OneOf(s.dice, 0, 1, 1, 2, 2, 3))] {
+			members = append(members, all[i])
+		}
+		s.rosters = append(s.rosters, roster{at, s.rosters[len(s.rosters)-1].With(members)})
+	}
 }
 
 func (s *Set) name(index int) identity.Name { return identity.Name(s.Scenario.Nodes[index].Name) }
@@ -150,6 +175,7 @@ func (c *caller) Step(n *node.Node, now time.Duration) time.Duration {
 			n.Proclaim(now, s.Net.Decree(identity.RoleDecree, string(role), uint64(i+1), r.Body()))
 		}
 	}
+	c.watch(n, now)
 	for _, l := range c.own {
 		if l.awaitedFrom != nil && l.awaitedFrom != n { // a kill has cut it off
 			l.awaitedFrom, l.againAt = nil, at

@@ -21,7 +21,7 @@ type Counts struct {
 	Accepted, Arrived int
 	ByLaterMember     int // than the first
 	FailedEarly       int // as their sender lost history
-	Passed            int // and so left waiting for their deadlines
+	Passed            int // at every member, and so left waiting for their deadlines
 	OldImage          int
 	DoneAlone         int
 }
@@ -80,6 +80,7 @@ func (s *Set) Judge() ([]programs.Finding, Counts) {
 	j.judgeArrivals()
 	for _, l := range s.letters {
 		j.judgeStates(l)
+		j.judgeSpoilt(l)
 	}
 	for _, c := range s.callers {
 		j.judgeWaits(c, reached[c.index])
@@ -156,6 +157,7 @@ func (j *judge) judgeArrivals() {
 	for _, a := range j.arrivals {
 		l, pair, before := a.letter, [2]int{a.letter.from, a.member}, j.got[a.letter]
 		j.got[l] = append(before, a)
+		j.judgeMember(a)
 		switch later := latest[pair]; {
 		case a.Role != role || a.From != j.name(l.from) || !bytes.Equal(a.Body, l.Body) || l.id != "" && a.ID != l.id || !slices.Contains(j.everMembers(), j.name(a.member)):
 			j.broken(report.Wrong, "role_misdelivered", l, "came to %s as %s from %s for %q", j.name(a.member), a.ID, a.From, a.Role)
@@ -260,18 +262,21 @@ func (j *judge) probe() map[int][]identity.Name {
 	return reached
 }
 
-// mayBePassed reports whether a letter's sender has lost its disk since, and other mail of that sender has reached a member, or has
-// failed and so may have been with one.
-func (j *judge) mayBePassed(l *letter) bool {
-	laterLetter := func(other *letter) bool {
-		arrived := slices.ContainsFunc(j.got[other], func(a arrival) bool { return a.at >= l.first })
-		failed := other.last >= l.first && slices.ContainsFunc(other.states, func(s state) bool { return s.State == mail.Failed })
-		return other != l && other.from == l.from && (arrived || failed)
+// passedEverywhere reports whether a letter's sender has lost its disk since, and each of those members may have had other mail
+// of that sender after it. It can then go to none of them in order.
+func (j *judge) passedEverywhere(l *letter, members []identity.Name) bool {
+	isClear := func(member identity.Name) bool {
+		laterLetter := func(other *letter) bool {
+			arrived := slices.ContainsFunc(j.got[other], func(a arrival) bool { return a.at >= l.first && j.name(a.member) == member })
+			unknown := slices.ContainsFunc(other.states, func(s state) bool {
+				return s.Reason == mail.Unknown && s.at >= l.first && (s.ServedBy == "" || s.ServedBy == member)
+			})
+			return other != l && (arrived || unknown)
+		}
+		laterRow := func(r scenario.Row) bool { return r.From == l.from && r.At >= l.first && j.name(r.To) == member }
+		return member != j.name(l.from) && !slices.ContainsFunc(j.callers[l.from].own, laterLetter) && !slices.ContainsFunc(j.Scenario.Traffic, laterRow)
 	}
-	laterRow := func(r scenario.Row) bool {
-		return r.From == l.from && r.At >= l.first && slices.Contains(j.everMembers(), j.name(r.To))
-	}
-	return j.lostDisk(l.from, l.first, wire.Never) && (slices.ContainsFunc(j.letters, laterLetter) || slices.ContainsFunc(j.Scenario.Traffic, laterRow))
+	return j.lostDisk(l.from, l.first, wire.Never) && !slices.ContainsFunc(members, isClear)
 }
 
 // judgeWaits checks that each pending letter waits for a member that other mail does not reach either.
@@ -293,7 +298,7 @@ func (j *judge) judgeWaits(c *caller, reached []identity.Name) {
 		case i < 0, w.ServedBy != "" && out(w.ServedBy), w.WaitingFor == mail.ForHistory:
 		case !slices.ContainsFunc(known.Members, func(name identity.Name) bool { return slices.Contains(reached, name) }):
 		case (w.State == mail.Failed || w.WaitingFor == mail.ForMembers && j.lostDisk(c.index, 0, wire.Never)) && (anyDead || slices.ContainsFunc(j.everMembers(), out)):
-		case w.WaitingFor == mail.ForTurn && j.mayBePassed(c.own[i]):
+		case w.WaitingFor == mail.ForTurn && j.passedEverywhere(c.own[i], known.Members):
 			j.counts.Passed++
 		default:
 			j.broken(report.Stuck, "role_stuck", c.own[i], "is still %s %s, and waits for %s at %q, though %s can be reached", w.State, w.Reason, w.WaitingFor, w.ServedBy, reached)

@@ -15,6 +15,9 @@ func rolesTrial(seed uint64) Trial {
 	if seed%3 == 0 {
 		return shiftsTrial(seed, d)
 	}
+	if seed%5 == 2 || seed%5 == 4 {
+		return turnoverTrial(seed, d)
+	}
 	t := aimedTrial(seed, draw.OneOf(d, AtFlood, AtFlood, AtMail, AtMail, AtHistory, AtDisks))
 	quicken(t.Scenario) // the judge of other mail's delays does not know of their load
 	t.Plots, t.Aim = append(t.Plots, "as "+t.Aim.String()), AtRoles
@@ -25,19 +28,7 @@ func rolesTrial(seed uint64) Trial {
 // shiftsTrial has the members take turns to be on, while a sender loses history together with its friends. Only then can a
 // letter go to one member, be forgotten, and be taken for new while another is on.
 func shiftsTrial(seed uint64, d dice) Trial {
-	t := Trial{Seed: seed, Aim: AtRoles, Plots: []string{"shifts"}, Clients: scenario.WithCursor, Scenario: &scenario.Scenario{Towns: []string{""}}}
-	var sender int
-	for len(t.Members) < 2 {
-		t.Nodes, t.Links, t.Members = nil, nil, nil
-		t.Shape = d.graph(t.Scenario, mostFloodNodes)
-		sender = d.IntN(len(t.Nodes))
-		for _, v := range d.Perm(len(t.Nodes)) {
-			if v != sender && len(t.Members) < 3 && !slices.ContainsFunc(t.Edges()[sender], func(e scenario.Edge) bool { return e.Friend == v }) {
-				t.Members = append(t.Members, v)
-			}
-		}
-	}
-	quicken(t.Scenario)
+	t, sender := townWithMembers(seed, d, "shifts")
 	p, storm := newPlanner(d, t.Scenario), d.Duration(time.Minute, 3*time.Minute)
 	if seed%12 == 6 {
 		t.Clients = scenario.NoCursor // a cursor would show the image
@@ -50,6 +41,52 @@ func shiftsTrial(seed uint64, d dice) Trial {
 				at = back
 			}
 		}
+		p.lossesWithFriends(sender, storm)
+	}
+	d.correspondence(t.Scenario, storm, false)
+	p.finish()
+	d.aftermath(t.Scenario)
+	return t
+}
+
+// townWithMembers has a role of two or three nodes that are no friends of a sender.
+func townWithMembers(seed uint64, d dice, plot string) (t Trial, sender int) {
+	t = Trial{Seed: seed, Aim: AtRoles, Plots: []string{plot}, Clients: scenario.WithCursor, Scenario: &scenario.Scenario{Towns: []string{""}}}
+	for len(t.Members) < 2 {
+		t.Nodes, t.Links, t.Members = nil, nil, nil
+		t.Shape = d.graph(t.Scenario, mostFloodNodes)
+		sender = d.IntN(len(t.Nodes))
+		for _, v := range d.Perm(len(t.Nodes)) {
+			if v != sender && len(t.Members) < 3 && !slices.ContainsFunc(t.Edges()[sender], func(e scenario.Edge) bool { return e.Friend == v }) {
+				t.Members = append(t.Members, v)
+			}
+		}
+	}
+	quicken(t.Scenario)
+	return t, sender
+}
+
+// turnoverTrial changes and ends the role under mail, while its members are off, full or hung in turns, and a sender restarts.
+func turnoverTrial(seed uint64, d dice) Trial {
+	t, sender := townWithMembers(seed, d, "turnover")
+	p, storm := newPlanner(d, t.Scenario), d.Duration(time.Minute, 3*time.Minute)
+	t.Changes = d.Count(1, 8)
+	for _, member := range t.Members {
+		for at := d.Within(20 * time.Second); at < storm; at += d.Duration(time.Second, 30*time.Second) {
+			back := at + d.Duration(5*time.Second, time.Minute)
+			if d.Chance(0.5) {
+				p.spoil(member, at, back)
+			} else {
+				p.restart(member, at, back)
+			}
+			at = back + 2*time.Second
+		}
+	}
+	for range d.Count(1, 4) {
+		at := d.Within(storm)
+		p.restart(sender, at, at+d.Duration(ms, 20*time.Second))
+	}
+	if d.Chance(0.25) {
 		p.lossesWithFriends(sender, storm)
 	}
 	d.correspondence(t.Scenario, storm, false)

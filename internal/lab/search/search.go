@@ -79,7 +79,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	}()
 	options := sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Check: true, Clients: t.Clients, Unasked: t.Unasked, Groups: t.Groups, Patience: patience, Log: log}
 	apps := programs.Set{Scenario: s, Seed: t.Seed, Log: log}
-	callers := rolecheck.Set{Scenario: s, Members: t.Members, Seed: t.Seed, Log: log}
+	callers := rolecheck.Set{Scenario: s, Members: t.Members, Changes: t.Changes, Seed: t.Seed, Log: log}
 	watch := office{Result: &result, dice: newDice(t.Seed + 1)}
 	switch { // a node runs one program
 	case t.Aim == AtOffice:

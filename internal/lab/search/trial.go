@@ -62,6 +62,7 @@ type Trial struct {
 	Plots   []string
 	Dead    []int // nodes that are never started again
 	Members []int // of the role, if they are not drawn as it runs
+	Changes int   // of that role; see rolecheck.Set
 	Clients scenario.Clients
 	Unasked bool // every node has ask_first = false
 	Apps    bool // programs call each node's applications
