@@ -15,13 +15,18 @@ await goTo(clinic, "Alerts");
 /** @param {string} name */
 const choice = (name) => home.locator(".choices").getByRole("button", { name, exact: true });
 
+/** @returns {Promise<string[]>} */
+async function unreadIds() {
+  /** @type {import("../types.js").ConversationPage} */
+  const { entries } = await ask("clinic", "GET", "conversations");
+  return entries.filter(({ unread }) => unread).map(({ id }) => id);
+}
+
 /** Has the home answer Safe, and the clinic read all that it has written. */
 async function beSafe() {
   await choice("Safe").press("Enter");
   await see(clinic, ".tally", "Safe: 1");
-  /** @type {import("../types.js").ConversationPage} */
-  const { entries } = await ask("clinic", "GET", "conversations");
-  await ask("clinic", "POST", "conversations/home/read", { ids: entries.filter(({ unread }) => unread).map(({ id }) => id) });
+  await ask("clinic", "POST", "conversations/home/read", { ids: await unreadIds() });
   await clinic.locator("#alarm a").waitFor({ state: "detached" });
   await clinic.evaluate(() => document.body.classList.remove("rang"));
 }
@@ -165,4 +170,26 @@ test("a home that writes and has never answered may need help, and is told", asy
   await see(clinic, ".tally", "May need help: 1", "shop wrote without choosing");
   await see(clinic, "#alarm", "May need help: shop", "Need help!");
   await see(shop, ".bubble.mine:last-child", "does not count", "those who may need help");
+});
+
+test("each guest's message stays in the red bar until it is read, and the summary outlasts Stop", async () => {
+  await ask("clinic", "POST", "conversations/shop/read", { ids: await unreadIds() });
+  await ask("clinic", "POST", "conversations/home/read", { ids: await unreadIds() });
+  for (const name of ["ana", "bob"]) await voltmesh("shop", ["person", "add", name]);
+  await voltmesh("shop", ["send", "--person", "ana", "clinic", "chest pain", "--wait"]);
+  await voltmesh("shop", ["send", "--person", "bob", "clinic", "all good", "--wait"]);
+  const page = await fresh();
+  await see(page, "#alarm", "ana@shop, and 1 more", "chest pain");
+  await writeTo(page, "bob@shop");
+  await readAll(page);
+  await see(page, "#alarm", "ana@shop", "chest pain");
+
+  const [{ id }] = (await ask("clinic", "GET", "alerts")).alerts;
+  await page.route("**/v1/alerts/*", async (route) =>
+    route.fulfill({ json: { ...(await ask("clinic", "GET", `alerts/${id}`)), cancelled: true } }),
+  );
+  await page.evaluate(() => location.assign("#/alerts"));
+  await see(page, "#sent-alerts", "Stopped");
+  await see(page, "#roll-calls", "Are you safe?", "May need help");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -26,7 +26,10 @@ let unseenCalls = [];
 
 /** @param {Call[]} calls */
 export function noteCalls(calls) {
-  calling = new Map(calls.flatMap(({ id, word }) => (id ? [[id, word]] : [])));
+  // A message that has rung stays in the bar until it is read, whatever its home has answered since.
+  const unread = new Set(allUnread().map(({ id }) => id));
+  calling = new Map([...calling].filter(([id]) => unread.has(id)));
+  for (const { id, word } of calls) if (id) calling.set(id, word);
   unseenCalls = calls.filter(({ id }) => !id);
   showAlarm();
   showTitle();

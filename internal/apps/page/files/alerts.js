@@ -6,7 +6,7 @@ import { allUnread } from "./book.js";
 import { button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
 import { keyStamp, newKey, unstamped } from "./drafts.js";
 import { outbox } from "./outbox.js";
-import { askAgain, countsOf, isOpen, namesByAnswer, parseChoices, ringForHelp, saveTable, tallyOf } from "./tally.js";
+import { askAgain, countsOf, isOpen, namesByAnswer, needsHelp, parseChoices, ringForHelp, saveTable, tallyOf } from "./tally.js";
 import { bodyOf, describe, previewOf, textOf, timeOf } from "./words.js";
 
 const list = find("alert-list", HTMLTextAreaElement);
@@ -78,6 +78,13 @@ const sizeOf = ({ unsent, pending, delivered, failed }) => unsent + pending + de
 /** @param {Alert} alert */
 const repeatsOf = ({ id }) => listed.filter((each) => each.roll_call === id && each.id !== id);
 
+/**
+ * A roll call lasts as long as the latest asking of it.
+ * @param {Alert} alert
+ */
+const lastDeadline = (alert) =>
+  repeatsOf(alert).reduce((last, { until }) => (Date.parse(until) > Date.parse(last) ? until : last), alert.until);
+
 /** A repeat is shown on the card of its roll call. */
 const withCards = () => listed.filter(({ id, roll_call }) => roll_call === id || !listed.some((first) => first.id === roll_call));
 
@@ -94,7 +101,9 @@ export async function refreshAlerts() {
   listed = alerts;
   const wanted = (/** @type {Alert} */ alert) =>
     alert.id === opened || alert.ask || (alert.pending + alert.failed > 0 && sizeOf(alert) <= shortList);
-  const whole = await Promise.all(withCards().map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert)));
+  /** @type {Alert[]} */
+  const fetched = await Promise.all(withCards().map((alert) => (wanted(alert) ? call("GET", `alerts/${alert.id}`) : alert)));
+  const whole = fetched.map((alert) => ({ ...alert, until: lastDeadline(alert) }));
   showAlerts(whole);
   ringForHelp(whole, unread);
 }
@@ -103,7 +112,7 @@ export async function refreshAlerts() {
 function showAlerts(alerts) {
   shown = alerts;
   update(part("sent-alerts"), ...alerts.map(alertCard).reverse());
-  const open = alerts.filter((alert) => isOpen(alert) && !alert.cancelled);
+  const open = alerts.filter((alert) => isOpen(alert) && (!alert.cancelled || stillGoing(alert).length > 0 || needsHelp(alert)));
   update(part("roll-calls"), ...open.map(rollCallRow).reverse());
   part("roll-calls").hidden = open.length === 0;
 }

@@ -46,6 +46,9 @@ function groupsOf({ ask = [], recipients = [] }) {
 export const isOpen = ({ ask, until }) => ask !== undefined && Date.now() < Date.parse(until) + 86400_000;
 
 /** @param {Alert} alert */
+export const needsHelp = (alert) => groupsOf(alert).some(({ tone, names }) => tone === "bad" && names.length > 0);
+
+/** @param {Alert} alert */
 export const countsOf = (alert) =>
   groupsOf(alert).flatMap(({ word, tone, names }, i) => [
     i > 0 ? " · " : "",
@@ -89,14 +92,20 @@ let shown = new Set();
  * @param {Entry[]} unread from before those were fetched, so that they count all of it
  */
 export function ringForHelp(alerts, unread) {
-  const latest = new Map(unread.filter((message) => !mutedBy(message.with)).map((message) => [message.with.replace(/.*@/, ""), message]));
+  /** @type {Map<string, Map<string, string>>} by node, the id of each of its writers' latest message */
+  const latest = new Map();
+  for (const { id, with: writer } of unread.filter((message) => !mutedBy(message.with))) {
+    const node = writer.replace(/.*@/, "");
+    latest.set(node, (latest.get(node) ?? new Map()).set(writer, id));
+  }
   const calls = alerts.flatMap((alert) => {
     const { id, ask = [], recipients = [] } = alert;
     return recipients.flatMap((each) => {
       const word = inDoubt(ask, each) ? doubtWord : each.answer !== ask[0] && each.answer;
-      const message = latest.get(each.to);
-      const heeded = word && !mutedBy(each.to) && (isOpen(alert) || (message && !each.wrote_since));
-      return heeded ? [{ key: `${id} ${each.to} ${word} ${each.wrote_since}`, from: each.to, word, id: message?.id }] : [];
+      const messages = latest.get(each.to);
+      const heeded = word && !mutedBy(each.to) && (isOpen(alert) || (messages && !each.wrote_since));
+      const key = `${id} ${each.to} ${word} ${each.wrote_since}`;
+      return heeded ? [...(messages?.values() ?? [undefined])].map((id) => ({ key, from: each.to, word, id })) : [];
     });
   });
   const fresh = calls.find(({ key, id }) => !id && !rung.has(key));
