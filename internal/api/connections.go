@@ -46,6 +46,7 @@ type Server struct {
 	alsoPlain   bool        // HTTP without that is served too
 	wifiHandler http.Handler
 	memory      *memory
+	streams     *streams
 }
 
 type connKey struct{}

@@ -103,6 +103,7 @@ func (s *server) ackRead(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if !later {
+		s.streams.await(deskOf(r))
 		return done, bookOf(r).FreeRead()
 	}
 	if err = bookOf(r).FreeLater(); errors.Is(err, conversation.ErrNotPersonal) {

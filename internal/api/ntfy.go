@@ -82,7 +82,7 @@ func (s *server) subscribe(given *bookmarks, carry carrier) http.HandlerFunc {
 			refuse(w, err)
 			return
 		}
-		if desk, known := r.Context().Value(deskKey{}).(Desk); known && sub.topics[1] != nil {
+		if desk, _ := r.Context().Value(deskKey{}).(Desk); sub.topics[1] != nil {
 			defer s.streams.add(sub, desk)()
 		}
 		carry(w, r, sub.flow)

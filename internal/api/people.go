@@ -59,9 +59,16 @@ func (s *server) atDesks(routes []route) []route {
 	return routes
 }
 
-// awaitDesk lets a call's wait outlast a start, during which no person can be looked up. It leaves the call the rest of that time.
+// startPoll is the pace at which an offer asks whether a start is over.
+const startPoll = 50 * time.Millisecond
+
+// awaitDesk lets an offer, or a read's wait, outlast a start, during which no person can be looked up. It leaves the read the rest of that time.
 func (s *server) awaitDesk(r *http.Request, route route) (Desk, error) {
 	desk, err := s.deskFor(r)
+	for began := time.Now(); r.Method != http.MethodGet && mail.Starting(err) && time.Since(began) < mail.PausePatience && r.Context().Err() == nil; {
+		time.Sleep(startPoll)
+		desk, err = s.deskFor(r)
+	}
 	wait, _ := durationParameter(r, "wait", 0, 0, maxWait) // the route refuses a bad one
 	if !errors.Is(err, mail.ErrCatchingUp) || wait <= 0 || r.Method != http.MethodGet || route.pattern == "/v1/bulletins" {
 		return desk, err

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -129,7 +128,7 @@ func poll(r *http.Request, growth func() <-chan struct{}, look func() (found boo
 		grown := growth() // taken before the look, so that nothing falls between the two
 		found, err := look()
 		var again <-chan time.Time
-		if closed, is := errors.AsType[*mail.Closed](err); is && closed.Starting() {
+		if mail.Starting(err) {
 			again = time.After(time.Second) // nothing grows if the start turns into a catch-up
 		} else if found || err != nil {
 			return err

@@ -20,6 +20,7 @@ type stream struct {
 	lagging atomic.Bool
 }
 
+// add takes nil for a person whom the node cannot look up yet. Her stream is then awaited with those of all desks, until it is placed.
 func (s *streams) add(sub *subscription, at Desk) (remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -28,6 +29,11 @@ func (s *streams) add(sub *subscription, at Desk) (remove func()) {
 	}
 	one := &stream{idle: make(chan struct{})}
 	s.desks[one], sub.idle = at, one.idle
+	sub.place = func(at Desk) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.desks[one] = at
+	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -36,12 +42,15 @@ func (s *streams) add(sub *subscription, at Desk) (remove func()) {
 	}
 }
 
+// AwaitPhones comes before an acknowledgement that the node makes itself.
+func (s *Server) AwaitPhones(at Desk) { s.streams.await(at) }
+
 // await returns once those of a desk have sent all its mail.
 func (s *streams) await(at Desk) {
 	var all sync.WaitGroup
 	s.mu.Lock()
 	for one, desk := range s.desks {
-		if desk == at {
+		if desk == at || desk == nil {
 			all.Go(one.await)
 		}
 	}

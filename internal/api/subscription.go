@@ -22,7 +22,8 @@ type subscription struct {
 	subscriber uint64 // tells apart tokens, people and sets of topics
 	from       int64  // what it was given before this Unix time is left out
 
-	idle chan struct{} // has a value while nothing is unsent, and to take that makes it read again
+	idle  chan struct{} // has a value while nothing is unsent, and to take that makes it read again
+	place func(Desk)    // see [streams.add]
 }
 
 // A notification also says how it can have been shown out of the inbox's order. The node's own letters and the others are
@@ -33,6 +34,7 @@ type notification struct {
 }
 
 type topic struct {
+	desk   Desk
 	growth func() <-chan struct{} // nil for closed mail
 	read   func(after string) (_ []notification, cursor string, _ error)
 
@@ -94,7 +96,7 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &topic{growth: deskOf(r).InboxGrowth, read: func(after string) (list []notification, _ string, _ error) {
+	return &topic{desk: deskOf(r), growth: deskOf(r).InboxGrowth, read: func(after string) (list []notification, _ string, _ error) {
 		messages, cursor, err := mail.GoOn(after, func(after string) ([]mail.Message, string, error) { // ntfy has no way to warn
 			r.Form.Set("after", after)
 			return look(1)
@@ -105,6 +107,9 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 		return list, cursor, err
 	}}, nil
 }
+
+// errOpened has a topic read again at once.
+var errOpened = errors.New("the mail has opened")
 
 // closedMailTopic lets bulletins pass, and becomes the real topic once the mail is open. Nothing tells the mail that waited for
 // that moment from older mail, so a client that named no place gets all.
@@ -121,7 +126,8 @@ func (s *server) closedMailTopic(r *http.Request, sub *subscription) *topic {
 			return nil, "", err
 		}
 		*t = *open
-		return nil, "", new(mail.Closed) // so that it is read again
+		sub.place(t.desk)
+		return nil, "", errOpened
 	}
 	return t
 }
@@ -220,6 +226,7 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 		return
 	}
 	beat := time.Tick(keepAlive)
+flowing:
 	for ctx.Err() == nil {
 		var grown [2]<-chan struct{}
 		var again <-chan time.Time
@@ -232,7 +239,10 @@ func (s *subscription) flow(ctx context.Context, send sink) {
 				grown[i] = t.growth()
 			}
 			if len(t.unsent) == 0 {
-				if err := t.advance(); err != nil && (s.once || !passes(err)) {
+				err := t.advance()
+				if err == errOpened {
+					continue flowing
+				} else if err != nil && (s.once || !passes(err)) {
 					return
 				} else if err != nil {
 					again = time.After(time.Second)

@@ -11,9 +11,10 @@ import (
 	"harborline.example/voltmesh/internal/mesh/bulletin"
 )
 
-// Bulletins stops for a forward that is revoked, or whose person has left. While the mail is closed that is not known, and warnings do not wait for it.
+// Bulletins stops for a forward that is revoked, or whose person has left. While the mail is closed that is not known.
+// Warnings wait out an ordinary start for it, but no catch-up.
 func (d forwarded) Bulletins(after string) (bulletin.Page, error) {
-	if _, err := d.desk(); errors.Is(err, mail.ErrNoSuchPerson) {
+	if _, err := d.desk(); errors.Is(err, mail.ErrNoSuchPerson) || mail.Starting(err) {
 		return bulletin.Page{}, err
 	}
 	if err := d.barred(); err != nil && !errors.Is(err, mail.ErrCatchingUp) {
