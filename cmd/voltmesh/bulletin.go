@@ -37,11 +37,11 @@ func allowCommand() *cobra.Command {
 			rights, notices = append(rights, rightOf(permit)), append(notices, permit.String())
 		}
 		if health || none {
-			if decree, err := folder.AllowHealth(dir, name, health); err != nil {
+			decree, err := folder.AllowHealth(dir, name, health)
+			if err != nil {
 				return err
-			} else if decree != (identity.Decree{}) {
-				rights, notices = append(rights, meaningOf(decree, nil)), append(notices, decree.String())
 			}
+			rights, notices = append(rights, meaningOf(decree, nil)), append(notices, decree.String())
 		}
 		note(`%s, once you give this notice to "voltmesh announce" at any node.`, strings.Join(rights, ", and "))
 		return say("%s", strings.Join(notices, "-"))

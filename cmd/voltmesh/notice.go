@@ -51,6 +51,9 @@ func announceCommand() *cobra.Command {
 		if err == nil {
 			err = checkSigned(all, n.Membership.Network)
 		}
+		if err == nil {
+			err = checkAgainstNode(cmd.Context(), n, dir, all)
+		}
 		if err != nil {
 			return err
 		}
@@ -71,8 +74,12 @@ func announceCommand() *cobra.Command {
 		for _, permit := range all.Permits {
 			err = errors.Join(err, announcePermit(dir, permit))
 		}
-		if err = errors.Join(err, tellNode(cmd.Context(), dir)); err == nil && slices.ContainsFunc(latest.Names(), latest.Revoked) && !isLinked(cmd.Context(), dir) {
+		switch err = errors.Join(err, tellNode(cmd.Context(), dir)); {
+		case err != nil:
+		case slices.ContainsFunc(latest.Names(), latest.Revoked) && !isLinked(cmd.Context(), dir):
 			return errUnchecked
+		case slices.ContainsFunc(all.Decrees, func(d identity.Decree) bool { return d.Kind == identity.WithdrawalDecree }):
+			return checkSpreads(cmd.Context(), n, dir)
 		}
 		return err
 	})
@@ -152,7 +159,7 @@ func announceDecrees(n folder.Node, dir string, decrees []identity.Decree) error
 			err = errors.Join(err, fmt.Errorf("this node has a later notice, which stands: %s. If the one that you gave is new, check the authority's clock, and issue it again", meaningOf(held, set)))
 		} else if meaning := meaningOf(d, set); meaning != last { // a withdrawal has many parts
 			last = meaning
-			note("%s. %s", meaning, spreading(dir))
+			note("%s.%s", meaning, either(d.Kind == identity.WithdrawalDecree, "", " "+spreading(dir))) // checkSpreads has the word on that
 		}
 	}
 	return err

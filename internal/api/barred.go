@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
@@ -10,6 +12,9 @@ import (
 // off or mistyped.
 
 func (s *server) barred(name identity.Name) client.Obstacle {
+	if name == "" {
+		return ""
+	}
 	return client.Obstacle(s.backend.Barred(name))
 }
 
@@ -21,7 +26,7 @@ func unsettled(state mail.State, reason mail.Reason) bool {
 func (s *server) present(o mail.Outcome) client.Outcome {
 	outcome := outcomeJSON(o)
 	if unsettled(o.State, o.Reason) {
-		outcome.Barred = s.barred(o.To)
+		outcome.Barred = cmp.Or(s.barred(o.To), s.barred(o.ServedBy))
 	}
 	if outcome.Barred != "" {
 		outcome.NoCourier = ""

@@ -18,6 +18,7 @@ import (
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // porterPause bounds the writes that others' letters can cause.
@@ -146,7 +147,7 @@ func (h porterHost) Friends() map[identity.Name]bool {
 }
 
 func (h porterHost) Keys(name identity.Name) (latest identity.Generation, revoked bool) {
-	return h.d.notices.set.Generation(name), h.d.notices.set.Revoked(name)
+	return h.d.notices.set.Generation(name), h.d.notices.set.Revoked(name) || h.d.node.Barred(name) == node.Revoked
 }
 
 // The methods below are [api.Invitations].

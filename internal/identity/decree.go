@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"strings"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -133,12 +132,7 @@ func (s *Notices) AddDecree(d Decree) (news bool, err error) {
 	if delegation, ok := d.Delegation(); ok {
 		all.delegations = append(all.delegations, delegation)
 	} else if w, ok := d.withdrawal(); ok {
-		all.withdrawals = append(all.withdrawals, w)
-		for id, c := range s.conflicts.open {
-			if slices.ContainsFunc(c[:], s.ShutsOut) {
-				delete(s.conflicts.open, id)
-			}
-		}
+		s.addWithdrawal(w)
 	}
 	return true, nil
 }

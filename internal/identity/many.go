@@ -19,10 +19,15 @@ type Found[T any] struct {
 
 var errHeadless = errors.New(`this looks like a part of something whose beginning, "voltmesh-", is damaged or missing`)
 
+// Rows splits a text at any system's line ends.
+func Rows(text string) []string {
+	return strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
+}
+
 // ParseAll gives each request, certificate, card or notice in a text to parse. It skips the words between them, but not the
 // remains of one.
 func ParseAll[T fmt.Stringer](text string, parse func(string) (T, error)) (all []Found[T]) {
-	rows := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
+	rows := Rows(text)
 	var joined strings.Builder
 	var ends []int // of each row, in that
 	for _, row := range rows {

@@ -110,6 +110,7 @@ type Notices struct {
 	moves     int
 	conflicts conflicts
 	decrees   decrees
+	outcasts  map[Name]Certificate // see Judge
 }
 
 // NewNotices returns an empty set for that authority's network.

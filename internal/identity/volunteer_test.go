@@ -81,6 +81,26 @@ func TestAWithdrawalHoldsInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestNoPartOfAWithdrawalShutsAHomeOut(t *testing.T) {
+	var listed, others []Certificate
+	for i := range 3 * keptInPart {
+		listed, others = append(listed, byCape(Name(fmt.Sprint("cape-", i)), 1)), append(others, byCape(Name(fmt.Sprint("cape-new-", i)), 1))
+	}
+	parts := Withdraw(root, cape, listed, 7)
+	for missing, last := range parts {
+		set := nodeWith(t, append(slices.Delete(slices.Clone(parts), missing, missing+1), cape.Decree(root))...).Notices
+		if slices.ContainsFunc(others, set.Judge) || !set.LacksPart(parts[0]) {
+			t.Errorf("it counts without part %d", missing)
+		}
+		if set.AddDecree(last); slices.ContainsFunc(others, func(c Certificate) bool { return !set.Judge(c) || !set.Out(c.Name) }) || set.LacksPart(last) {
+			t.Errorf("part %d does not complete it", missing)
+		}
+		if set.AddDecree(Withdraw(root, cape, others[:1], 8)[0]); set.Out(others[0].Name) || !set.Out(others[1].Name) {
+			t.Error("a second withdrawal lets the wrong names back in")
+		}
+	}
+}
+
 func TestAWithdrawalSettlesTheConflictsThatHerKeyMade(t *testing.T) {
 	self, twins := nodeWith(t, cape.Decree(root)), Conflict{byCape("cape-1", 1), byCape("cape-1", 2)}
 	if news, err := self.Notices.AddConflict(twins); !news {

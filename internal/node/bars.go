@@ -12,14 +12,14 @@ type Bar string
 
 // The bars.
 const (
-	Revoked  Bar = "revoked"  // no keys have the name
+	Revoked  Bar = "revoked"  // no keys have the name, or a withdrawal has left its keys out
 	Conflict Bar = "conflict" // two keys have it, and this node has used neither; or a node and a role have it
 )
 
 // Barred returns what bars a name.
 func (n *Node) Barred(name identity.Name) Bar {
 	switch {
-	case n.self.Notices.Revoked(name):
+	case n.self.Notices.Out(name):
 		return Revoked
 	case n.post.Disputed(name), name != n.self.Certificate.Name && n.mail.Contested(name):
 		return Conflict

@@ -118,11 +118,15 @@ func (n *Node) obeyWithdrawals(now time.Duration) {
 // current leaves out the friends that are revoked or shut out, and gives the others their latest keys. A friendship is with a name.
 func (n *Node) current(friends []Friend) []Friend {
 	notices := n.self.Notices
-	friends = slices.DeleteFunc(slices.Clone(friends), func(f Friend) bool { return notices.Revoked(f.Certificate.Name) || notices.ShutsOut(f.Certificate) })
+	friends = slices.DeleteFunc(slices.Clone(friends), func(f Friend) bool { return notices.Revoked(f.Certificate.Name) || notices.Judge(f.Certificate) })
 	for i := range friends {
 		if c := &friends[i].Certificate; notices.Of(c.Name) != nil {
 			*c = identity.Certificate{Name: c.Name, Keys: notices.Of(c.Name)[0].Keys} // the notice has the signature
 		}
 	}
 	return friends
+}
+
+func (n *Node) shutOut(friends []Friend) []identity.Name {
+	return names(slices.DeleteFunc(slices.Clone(friends), func(f Friend) bool { return !n.self.Notices.ShutsOut(f.Certificate) }))
 }

@@ -46,7 +46,17 @@ func (a authority) saveDecrees(set *identity.Notices, more ...identity.Decree) e
 			return err
 		}
 	}
+	if err := a.noteDecrees(set); err != nil {
+		return err
+	}
 	return Save(filepath.Join(a.dir, decreesFile), formatLines(set.Decrees()))
+}
+
+func (a authority) noteDecrees(set *identity.Notices) error {
+	if a.notesDecrees || len(set.Decrees()) == 0 {
+		return nil
+	}
+	return Save(filepath.Join(a.dir, networkFile), fmt.Sprintf("version = %d\nname = %q\ndecrees = %q\n", settingsVersion, a.network.Name, decreesFile))
 }
 
 // decree issues and saves one that replaces the last on its subject. It needs the folder's lock.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"unicode"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -53,9 +54,9 @@ func uncertified(file, text string, list []identity.Found[identity.Membership]) 
 			certified[found.Value.Certificate.Name], sets[d.Names] = true, true
 		}
 	}
-	for i, line := range strings.Split(text, "\n") {
-		name, err := identity.ParseName(strings.TrimSpace(line))
-		if err != nil || certified[name] || !strings.Contains(string(name), "-") { // the end of a wrapped certificate has no hyphen
+	for i, line := range identity.Rows(text) {
+		name, err := identity.ParseName(strings.TrimFunc(line, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })) // as in a quoted mail or a table
+		if err != nil || certified[name] || !strings.Contains(string(name), "-") {                                                        // the end of a wrapped certificate has no hyphen
 			continue
 		}
 		for names := range sets {

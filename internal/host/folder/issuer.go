@@ -17,6 +17,9 @@ type authority struct {
 	keys       identity.Keys
 	network    identity.Network
 	delegation identity.Decree // a volunteer's
+	// notesDecrees says that its network file has a setting which makes versions before 0.8 refuse it. Up to 0.6 they know no
+	// decrees, and would give the name of a role or a volunteer again.
+	notesDecrees bool
 }
 
 func (a authority) isVolunteer() bool { return a.delegation != identity.Decree{} }
@@ -105,6 +108,7 @@ func readNetwork(dir string) (a authority, err error) {
 		setting{"name", required, quoted(identity.ParseName, &a.network.Name)},
 		setting{"authority", optional, quoted(hex.DecodeString, &key)},
 		setting{"delegation", optional, quoted(identity.ParseDecree, &a.delegation)},
+		setting{"decrees", optional, quoted(func(text string) (bool, error) { return text != "", nil }, &a.notesDecrees)},
 	)
 	copy(a.network.Authority[:], key)
 	a.dir = dir

@@ -32,7 +32,7 @@ func Allow(dir string, name identity.Name, bulletins bool) (permit identity.Perm
 }
 
 // AllowHealth returns the decree that lets a name's present keys ask how nodes are, or that takes the right away.
-// It returns the zero value for a name that never had a right to lose.
+// It always makes a new one, since an authority that has gone back to a backup does not know what it gave since.
 func AllowHealth(dir string, name identity.Name, allowed bool) (decree identity.Decree, _ error) {
 	err := asAuthority(dir, func(a authority) error {
 		keys, err := a.keysForRight(name, allowed)
@@ -42,8 +42,6 @@ func AllowHealth(dir string, name identity.Name, allowed bool) (decree identity.
 		key := ""
 		if allowed {
 			key = string(keys.Exchange[:])
-		} else if set, err := a.decrees(); err != nil || set.Decree(identity.HealthDecree, string(name)) == decree {
-			return err
 		}
 		decree, err = a.decree(identity.HealthDecree, string(name), key)
 		return err

@@ -60,7 +60,7 @@ type custody struct {
 
 // hasKeys reports whether the machine that took the pouch still has its name. No node hears one that has not.
 func (s *sender) hasKeys(h holder) bool {
-	return !s.Self.Notices.Revoked(h.name) && s.Self.Notices.Generation(h.name) == h.keys
+	return !s.Self.Notices.Out(h.name) && s.Self.Notices.Generation(h.name) == h.keys
 }
 
 func (c *custody) find(courier identity.Name) (i int, found bool) {

@@ -27,7 +27,7 @@ func (s *shelf) onwardOf(k *kept) []identity.Name {
 		names = k.handedTo
 	}
 	return slices.DeleteFunc(slices.Clone(names), func(courier identity.Name) bool {
-		return courier == s.name || courier == k.from || courier == k.to || s.Self.Notices.Revoked(courier)
+		return courier == s.name || courier == k.from || courier == k.to || s.Self.Notices.Out(courier)
 	})
 }
 

@@ -69,14 +69,15 @@ func (p *Peer) noticesDue(set *identity.Notices) bool {
 }
 
 // Next appends the message that is due. It takes at most room bytes, which must be LeastRoom or more.
-func (p *Peer) Next(b []byte, room int, set *identity.Notices) []byte {
+// The ends are those of the link.
+func (p *Peer) Next(b []byte, room int, set *identity.Notices, ends ...identity.Certificate) []byte {
 	switch {
 	case len(p.owed) > 0 || p.undated != nil:
 		return append(b, p.nextNotices(room, set)...)
 	case p.noticesDue(set):
 		return p.comparison.next(b, kindDigest, digests(set))
 	case p.decrees.due(set):
-		return p.decrees.next(b, room, set)
+		return p.decrees.next(b, room, set, ends)
 	}
 	return p.conflicts.next(b, room, set) // last, as the others may settle one
 }

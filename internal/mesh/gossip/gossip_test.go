@@ -97,6 +97,36 @@ func TestTwoEndsComeToAgreeOnDecreesOfAnyKind(t *testing.T) {
 	}
 }
 
+func TestNoOlderWithdrawalShutsOutAnEndOfTheLinkOnItsWay(t *testing.T) {
+	volunteer, dice := identity.NewKeys(identity.Seed{9}), rand.New(rand.NewPCG(1, 2))
+	cape := identity.Delegation{Volunteer: "cape", Names: "cape-", Key: volunteer.Public().Verify}
+	var homes []identity.Certificate
+	for i := range 150 {
+		homes = append(homes, identity.IssueAsVolunteer(volunteer, identity.Name(fmt.Sprint("cape-", i)), identity.PublicKeys{}))
+	}
+	ends := homes[:2]
+	for range 60 {
+		listed, leftOut := homes[:[]int{60, 150}[dice.IntN(2)]], 1+dice.IntN(2)
+		all := slices.Concat(identity.Withdraw(authority, cape, listed[leftOut:], 1), identity.Withdraw(authority, cape, listed, 2))
+		a, b := newEnd(), newEnd()
+		a.set.AddDecree(cape.Decree(authority))
+		b.set.AddDecree(cape.Decree(authority))
+		for _, i := range dice.Perm(len(all)) {
+			a.set.AddDecree(all[i])
+			a.OfferDecree(all[i])
+		}
+		for a.Due(a.set) {
+			b.Hear(wire.NewReader(a.Next(nil, LeastRoom, a.set, ends...)), b.set)
+			if slices.ContainsFunc(ends, b.set.ShutsOut) {
+				t.Fatal("the link is dropped")
+			}
+		}
+		if got := len(b.set.Decrees()); got != 1+len(all) {
+			t.Fatalf("%d have come", got)
+		}
+	}
+}
+
 func TestEndsThatAgreeSayNextToNothing(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	if none, some := talk(t, dice, newEnd(), newEnd()), talk(t, dice, newEnd(notice(1, 1)), newEnd(notice(1, 1))); none != 0 || some != 2 {

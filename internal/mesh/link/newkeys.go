@@ -84,8 +84,7 @@ func (s *Set) receiveNotice(now time.Duration, r *wire.Reader) bool {
 	if r.Err() != nil || s.Noticed == nil || now < s.noticeAt {
 		return false
 	}
-	clashes := n.Name == s.self.Certificate.Name && s.self.Generation > 0
-	if s.Find(n.Name.ID()) == nil && !s.self.Notices.Revoked(n.Name) && !clashes { // a friend that is revoked has no link
+	if s.Find(n.Name.ID()) == nil && !s.self.Notices.Revoked(n.Name) && n.Name != s.self.Certificate.Name { // a friend that is revoked has no link
 		return false
 	}
 	if s.Noticed(n) != nil || !s.noteShown(n) {

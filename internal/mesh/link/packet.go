@@ -17,7 +17,7 @@ const (
 	kindSealed    = 3 // receiver's session index, the low 16 bits of the packet number, then a sealed frame
 	kindSealedOdd = 4 // the same under every second key
 	kindInquiry   = 5 // a dial that only a friend with no session heeds
-	kindNotice    = 6 // the authority's notice of the sender's new keys
+	kindNotice    = 6 // the authority's notice of the sender's new keys, or against the receiver's
 	kindCall      = 7 // the sender's certificate, and a proof that it is a friend
 
 	sealedHeader = 1 + 2 + 2

@@ -67,7 +67,7 @@ func (s *Service) loadPeers() {
 		p := newPeer(c.Name)
 		p.Certificate, p.used, p.inherited = c, !whole || in.Byte() != 0, !whole
 		p.address.Anchors, p.era, p.cached = relay.ReadAnchors(in), in.Uvarint(), true
-		if in.Err() == nil && s.self.Notices.Of(p.Name) == nil && !s.self.Notices.ShutsOut(c) { // else the file may be older than the notice
+		if in.Err() == nil && s.self.Notices.Of(p.Name) == nil && !s.self.Notices.Judge(c) { // else the file may be older than the notice
 			s.peers.put(p)
 		}
 	}

@@ -40,6 +40,7 @@ func (s *Service) meet(c identity.Certificate) *peer {
 		p = newPeer(c.Name)
 	}
 	p.certify(c)
+	s.self.Notices.Welcome(c.Name)
 	return p
 }
 

@@ -21,7 +21,7 @@ func (s *Service) Forget(name identity.Name) {
 func (s *Service) ForgetShutOut() (names []identity.Name) {
 	for _, half := range []map[wire.ID]*peer{s.peers.older, s.peers.recent} {
 		for _, p := range half {
-			if s.self.Notices.ShutsOut(p.Certificate) {
+			if s.self.Notices.Judge(p.Certificate) {
 				names = append(names, p.Name)
 				s.Forget(p.Name)
 			}

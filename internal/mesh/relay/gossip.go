@@ -87,10 +87,11 @@ func (r *Relay) gossipDue(port *port) bool {
 	return port.gossip.unacknowledged < gossipWindow && port.gossip.Due(r.self.Notices)
 }
 
-func (r *Relay) nextGossip(now time.Duration, port *port) link.Parcel {
+func (r *Relay) nextGossip(now time.Duration, slot int) link.Parcel {
+	port := &r.ports[slot]
 	port.gossip.lastAt = now
 	port.gossip.unacknowledged, port.gossip.wentLast = port.gossip.unacknowledged+1, true
-	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.self.Notices), Owner: gossipParcel{}}
+	return link.Parcel{Bytes: port.gossip.Next([]byte{parcelGossip}, gossipRoom, r.self.Notices, r.self.Certificate, r.Links.At(slot).Friend), Owner: gossipParcel{}}
 }
 
 func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
