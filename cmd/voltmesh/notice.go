@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -64,6 +65,7 @@ func announceCommand() *cobra.Command {
 		for _, notice := range all.Notices {
 			latest.Add(notice) // each is genuine, and a text has fewer than a set takes
 		}
+		wasLinked := len(all.Notices) > 0 && isLinked(cmd.Context(), dir)
 		for _, notice := range latest.All() {
 			err = errors.Join(err, announceNotice(n, dir, notice))
 		}
@@ -72,12 +74,14 @@ func announceCommand() *cobra.Command {
 		}
 		sorts.By(all.Permits, func(a, b identity.Permit) int { return cmp.Compare(a.Serial, b.Serial) })
 		for _, permit := range all.Permits {
-			err = errors.Join(err, announcePermit(dir, permit))
+			err = errors.Join(err, announcePermit(cmd.Context(), n, dir, permit))
 		}
 		switch err = errors.Join(err, tellNode(cmd.Context(), dir)); {
 		case err != nil:
 		case slices.ContainsFunc(latest.Names(), latest.Revoked) && !isLinked(cmd.Context(), dir):
 			return errUnchecked
+		case wasLinked && !isLinked(cmd.Context(), dir):
+			return errors.New("the notice is in force at this node, but shuts out its only connected friend" + spreadRemedy)
 		case slices.ContainsFunc(all.Decrees, func(d identity.Decree) bool { return d.Kind == identity.WithdrawalDecree }):
 			return checkSpreads(cmd.Context(), n, dir)
 		}
@@ -183,8 +187,9 @@ func meaningOf(d identity.Decree, set *identity.Notices) string {
 	return "The notice is in force"
 }
 
-func announcePermit(dir string, permit identity.Permit) error {
-	err := folder.AnnouncePermit(dir, permit)
+func announcePermit(ctx context.Context, n folder.Node, dir string, permit identity.Permit) error {
+	board, _ := folder.Small{Path: filepath.Join(dir, folder.BulletinsFile)}.Read(ctx) // a node that has heard none has no such file
+	err := folder.AnnouncePermit(dir, permit, bulletin.PermitsIn(n.Membership.Network.Authority, board)...)
 	if err == nil {
 		note("%s, unless a later notice says otherwise. %s", rightOf(permit), spreading(dir))
 	}

@@ -75,6 +75,11 @@ func checkRole(ctx context.Context, n folder.Node, dir string, held, after *iden
 	if !known && isNode(ctx, n, dir, held, name) {
 		return fmt.Errorf("%s is a node's name: choose another for the role", name)
 	}
+	for _, d := range after.Delegations() {
+		if !known && d.Names.Covers(name) && !after.Withdrawn(d) {
+			return fmt.Errorf("the volunteer %s may give the name %s to a node: choose another for the role", d.Volunteer, name)
+		}
+	}
 	role, _ := after.Role(name)
 	for _, member := range slices.Concat(before.Members, before.Former) {
 		if !slices.Contains(role.Members, member) && !slices.Contains(role.Former, member) && !after.Revoked(member) {
@@ -99,14 +104,15 @@ func isNode(ctx context.Context, n folder.Node, dir string, held *identity.Notic
 	return len(split.Shares) > 0
 }
 
+const spreadRemedy = ", so it may reach no other node: announce it again at one that stays connected"
+
 // checkSpreads follows a withdrawal. Only a node that stays in the network can be trusted to pass that on.
 func checkSpreads(ctx context.Context, n folder.Node, dir string) error {
-	const remedy = ", so it may reach no other node: announce it again at one that stays connected"
 	switch held, _ := n.NoticesOutsideData(dir); {
 	case held.ShutsOut(n.Membership.Certificate):
-		return errors.New("the withdrawal is stored, but shuts this node out" + remedy)
+		return errors.New("the withdrawal is stored, but shuts this node out" + spreadRemedy)
 	case !isLinked(ctx, dir):
-		return errors.New("the withdrawal is in force at this node, but no friend is connected" + remedy)
+		return errors.New("the withdrawal is in force at this node, but no friend is connected" + spreadRemedy)
 	}
 	note("%s", spreading(dir))
 	return nil

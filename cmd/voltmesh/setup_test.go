@@ -5,10 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 )
 
-func TestThePhoneThatSetANodeUpCanGiveUpAFriend(t *testing.T) {
+func TestThePhoneThatSetANodeUpCanGiveUpAFriendOnceItHasSignedInAgain(t *testing.T) {
 	t.Parallel()
 	n, authority := prepare(t, "home"), newAuthority(t)
 	n.join(authority.do("network", "enroll", n.request("home")))
@@ -26,6 +27,12 @@ func TestThePhoneThatSetANodeUpCanGiveUpAFriend(t *testing.T) {
 		s, _ := phone.Status(t.Context())
 		return s.Mail.Closed != nil && s.Mail.Closed.Behind && len(s.Mail.Closed.WaitingFor) == 1
 	})
+	key, err := os.ReadFile(filepath.Join(n.dir, folder.KeyFile))
+	check(t, err)
+	token := folder.NewToken()
+	check(t, phone.SignIn(t.Context(), string(key), "", token))
+	phone = client.New(n.page, token)
+	phone.HTTP = pastTheWarning
 	check(t, phone.GiveUp(t.Context(), gone.name))
 }
 

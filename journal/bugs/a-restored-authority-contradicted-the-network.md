@@ -1,7 +1,7 @@
 # A restored authority contradicted the network (F157)
 
-- **Found by** two testers. It made a role with a node's name, forgot a role's member, could not take the health right away, and gave rights to stolen keys, which ended the office's warning.
+- **Found by** two testers. It made a role with a node's name, forgot a role's member, could not take the health right away, could not give the right to warn back, gave one set to two volunteers, and gave rights to stolen keys, which ended the office's warning.
 - **Cause:** `announce` compared only serials, and `allow --none` issued nothing for a right that the folder lacked.
-- **Fix:** `announce` compares each new decree and permit with the node's notices, its friends and the directory, and stores nothing if one contradicts them. `--none` always issues.
-- **Test:** `restored_authority_sends_a_role_letter_twice`, `restored_authority_cannot_take_the_health_right_away`, `restored_authority_gives_the_right_to_stolen_keys`.
+- **Fix:** `announce` compares each new decree and permit with the node's notices and permits, its friends and the directory, and stores nothing if one contradicts them. `--none` always issues.
+- **Test:** `restored_authority_sends_a_role_letter_twice`, `restored_authority_cannot_take_the_health_right_away`, `restored_authority_gives_the_right_to_stolen_keys`, `restored_authority_cannot_give_the_right_to_warn_back`, `restored_authority_gives_a_set_of_names_twice`.
 - **Cost:** announcing a new role waits up to 2 s for the directory. A node that is off and is no friend cannot be found so.

@@ -56,11 +56,15 @@ func withPermit(list []identity.Permit, p identity.Permit) ([]byte, error) {
 	return []byte(formatLines(list)), nil
 }
 
-// AnnouncePermit adds a permit to a node's folder. It fails if that has a later one which says otherwise.
-func AnnouncePermit(dir string, p identity.Permit) error {
+// AnnouncePermit adds a permit to a node's folder. It fails if that has a later one which says otherwise, or if the node has heard one.
+func AnnouncePermit(dir string, p identity.Permit, heard ...identity.Permit) error {
 	return permitsIn(dir).Edit(context.Background(), func(old []byte) ([]byte, error) {
 		list, _ := parsePermits(old) // any that is damaged comes from friends again
-		switch had := permitOf(list, p.Name); {
+		had := permitOf(list, p.Name)
+		if later := permitOf(heard, p.Name); later.Replaces(had) && later != p {
+			had = later
+		}
+		switch {
 		case p.Replaces(had):
 			return withPermit(list, p)
 		case had.Keys != p.Keys:
