@@ -97,11 +97,8 @@ func setupCommand() *cobra.Command {
 func joinCommand() *cobra.Command {
 	return leaf("join CERTIFICATE", "Take the certificate that the authority gave", 0, anyNumber, func(_ *cobra.Command, dir string, args []string) error {
 		m, err := parsePasted(args, func(text string) (identity.Membership, error) {
-			request, err := folder.Request(dir) // only now, since init may be at the head of the same pipeline
-			if err != nil {
-				return identity.Membership{}, err
-			}
-			return identity.ParseMembershipOf(request, text)
+			m, _, err := folder.CertificateIn(dir, text) // only now, since init may be at the head of the same pipeline
+			return m, err
 		})
 		if err != nil {
 			return err

@@ -96,12 +96,9 @@ func (u setup) certificate(r *http.Request) (m identity.Membership, given joinin
 	if err != nil {
 		return m, given, err
 	}
-	request, err := folder.Request(u.dir)
-	if err == nil {
-		err = json.Unmarshal(body, &given)
-	}
-	if err == nil {
-		m, err = identity.ParseMembershipOf(request, given.Text)
+	var request identity.Request
+	if err = json.Unmarshal(body, &given); err == nil {
+		m, request, err = folder.CertificateIn(u.dir, given.Text)
 	}
 	if err != nil {
 		return m, given, badRequest("%v", err)

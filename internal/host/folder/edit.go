@@ -62,6 +62,9 @@ func create(dir string, name identity.Name, settings string) (identity.Seed, err
 		if err = CheckOwner(dir, ownerFileOf(name, seed)); err == nil && awaitsUpgrade(dir) {
 			err = errors.Join(spendAirtime(dir), beginRegister(dir))
 		}
+		if err == nil && !IsNew(dir) && !running(dir) { // like a backup's, the new settings may lack a friend
+			err = Save(filepath.Join(dir, RestoredFile), restoredText)
+		}
 	} else if errors.Is(err, fs.ErrNotExist) {
 		if err = checkNewcomer(dir, ""); err == nil {
 			err = Save(filepath.Join(dir, NeverRunFile), "")

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/voltmesh/internal/identity"
 )
 
 // Cards are imaged from one install, which has made its setup code and perhaps its keys by then. Those must outlast a
@@ -17,6 +19,9 @@ import (
 
 // originFile has the marks of that place, one a line.
 const originFile = "setup.origin"
+
+// asideKeyFile has the key that a renewal took away, until the node has joined.
+const asideKeyFile = "setup.key"
 
 // systemRoot is where /sys and /etc are. Tests change it.
 var systemRoot = "/"
@@ -129,7 +134,10 @@ func renewIfImaged(dir string) (renewed bool, _ error) {
 	shared := []string{ownCertificateFile}
 	// A key that has neither joined nor run stands for nothing yet. But v0.6 kept no marks, and its key may await a certificate.
 	if len(origin) > 0 && !Joined(dir) && IsNew(dir) {
-		shared = append(shared, SettingsFile, TokenFile, KeyFile)
+		shared = append(shared, SettingsFile, TokenFile)
+		if err := os.Rename(filepath.Join(dir, KeyFile), filepath.Join(dir, asideKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		}
 	}
 	for _, name := range shared {
 		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -147,9 +155,43 @@ func renewIfImaged(dir string) (renewed bool, _ error) {
 	return true, saveOrigin(dir)
 }
 
+// CertificateIn finds the node's own in a text. If that is for the key which a renewal took away, the folder was the very
+// node that had asked for it, as after a firmware upgrade, and gets that key and its name back.
+func CertificateIn(dir, text string) (m identity.Membership, _ identity.Request, _ error) {
+	seed, absent := readKey(filepath.Join(dir, asideKeyFile))
+	for _, found := range identity.ParseMemberships(text) {
+		if c := found.Value.Certificate; absent == nil && found.Err == nil && c.Keys == identity.NewKeys(seed).Public() {
+			if err := editing(dir, func() error { return takeKeyBack(dir, seed, c.Name) }); err != nil {
+				return m, identity.Request{}, err
+			}
+		}
+	}
+	request, err := Request(dir)
+	if err == nil {
+		m, err = identity.ParseMembershipOf(request, text)
+	}
+	return m, request, err
+}
+
+// takeKeyBack can be repeated if it is cut short.
+func takeKeyBack(dir string, seed identity.Seed, name identity.Name) error {
+	if Joined(dir) || !IsNew(dir) {
+		return nil
+	}
+	setup, err := ReadSetup(dir)
+	if err == nil {
+		err = Save(filepath.Join(dir, KeyFile), formatKey(seed))
+	}
+	if err == nil {
+		_, err = create(dir, name, formatSettings(name, setup.Listen, setup.API))
+	}
+	return err
+}
+
 // EndSetup removes what only a node that waits needs. A file that stays counts for nothing.
 func EndSetup(dir string) {
 	if os.Remove(filepath.Join(dir, SetupFile)) == nil {
 		os.Remove(filepath.Join(dir, originFile))
+		os.Remove(filepath.Join(dir, asideKeyFile))
 	}
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -107,6 +108,24 @@ func TestAKeyOutlastsARenewalIfItMayHaveACertificate(t *testing.T) {
 		setup, _ := ReadSetup(dir)
 		if key, _ := ReadText(filepath.Join(dir, KeyFile)); !renewed || err != nil || key != before[2] || setup.Code == before[0] {
 			t.Errorf("if %s, renewed is %t with %v, and the key has stayed: %t", name, renewed, err, key == before[2])
+		}
+	}
+}
+
+func TestACertificateBringsBackTheKeyThatARenewalTookAway(t *testing.T) {
+	for _, namedAgain := range []bool{false, true} {
+		dir, authority := t.TempDir(), t.TempDir()
+		must(CreateNetwork(authority, "harbor"))
+		onMachine(t, board("1", "a"))
+		must(PrepareSetup(dir, Setup{}))
+		m := must(Enroll(authority, must(Init(dir, "cape-1", "", ""))))
+		onMachine(t, board("2", "b"))
+		if must(RenewIfImaged(dir)); namedAgain {
+			must(Init(dir, "cape-2", "", ""))
+		}
+		_, _, err := CertificateIn(dir, m.String())
+		if check(t, errors.Join(err, Join(dir, m))); must(Load(dir)).Membership.Certificate != m.Certificate {
+			t.Error("it has joined as another node")
 		}
 	}
 }

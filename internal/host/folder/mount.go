@@ -20,7 +20,7 @@ const (
 // MarkFile is the store's. Every release but the first leaves it in the folder.
 const MarkFile = "data.mark"
 
-// MarkSize is its size. The releases that kept no [Register] left it shorter.
+// MarkSize is its least size. The releases that kept no [Register] left it shorter.
 const MarkSize = 16<<10 + 2
 
 // signs returns the paths of the sign for the place where data/ is now, and for the other.

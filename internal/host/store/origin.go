@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/host/folder"
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // MarkFile lies in the node's folder. It is a copy of the heads that is never ahead of the store, so a store that is
@@ -51,6 +52,18 @@ func (a fileID) differs(b fileID) bool {
 	return differ(a.inode, b.inode) || differ(a.born, b.born)
 }
 
+func (a fileID) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, a.inode), a.born)
+}
+
+// markIsACopy reports whether the node's folder has been put back or moved since its last run.
+func (v *survey) markIsACopy() bool {
+	path := filepath.Join(v.node, MarkFile)
+	whole, _ := os.ReadFile(path)
+	in := wire.NewReader(whole[min(len(whole), folder.MarkSize):])
+	return fileID{in.Uint64(), in.Uint64()}.differs(identify(path)) && in.Err() == nil && writable(path)
+}
+
 // watermarkSize is more than a file system adds to a small file for its own use.
 const watermarkSize = 16 << 10
 
@@ -80,6 +93,8 @@ func (v *survey) judge() cause {
 	case bare && slices.Contains(v.signs, folder.NeverRunFile) && !v.behindMark():
 		return neverRun // the heads may be half made, as the sign stays until they are whole
 	case slices.Contains(v.signs, folder.RestoredFile) && !(v.readOnly && v.standInStamp(v.header.stamp) == v.header.stamp):
+		return restored
+	case bare && !exists(headsPath) && v.markIsACopy(): // so are the settings, which may lack a friend
 		return restored
 	case bare && !exists(headsPath):
 		return empty

@@ -205,7 +205,7 @@ func TestANodeIsNewOnlyOnce(t *testing.T) {
 	must(t, os.Remove(filepath.Join(node, folder.SettingsFile)))
 	_, err = folder.Init(node, "clinic", "", "") // with the old key
 	must(t, err)
-	r.reopen().expect(empty)
+	r.reopen().expect(restored)
 
 	// An init that was cut short has left only the sign.
 	for _, dir := range []string{t.TempDir(), newNode(t)} {
@@ -475,4 +475,19 @@ func TestARestoredNodeWithNoStoreIsNotCalledDamaged(t *testing.T) {
 	if damage := start(t, node).Damage(); damage != "" {
 		t.Error(damage)
 	}
+}
+
+func TestACopiedFolderWithNoStoreCountsAsRestored(t *testing.T) {
+	t.Parallel()
+	r := start(t, newNode(t))
+	r.add(disk.Own, []byte("mail"))
+	r.Close()
+	must(t, os.RemoveAll(filepath.Join(r.node, folder.DataDir)))
+	if identify(r.node) == (fileID{}) {
+		t.Skip("this file system does not tell a file from its copy")
+	}
+	image := t.TempDir()
+	must(t, os.CopyFS(image, os.DirFS(r.node)))
+	start(t, image).expect(restored)
+	start(t, r.node).expect(empty)
 }
