@@ -68,6 +68,9 @@ func (n *Node) End() string { return n.mail.End() }
 // Holders names the friends, present and former, that may hold the node's mail. The driver saves it for [disk.Origin].
 func (n *Node) Holders() string { return n.mail.Holders() }
 
+// Restored reports whether it is catching up with settings that may lack a friend.
+func (n *Node) Restored() bool { return n.mail.Restored() }
+
 // SafeAlone reports whether Uncopied is true of mail that has come, with no call from a client.
 func (n *Node) SafeAlone() bool { return n.mail.SafeAlone() }
 

@@ -186,6 +186,9 @@ func (b *Box) End() string { return b.log.Copier.End() }
 // Holders is [copies.Guard.Holders].
 func (b *Box) Holders() string { return b.log.Guard.Holders() }
 
+// Restored is [copies.Guard.Restored].
+func (b *Box) Restored() bool { return b.log.Guard.Restored() }
+
 // SafeAlone is [copies.Copier.SafeAlone].
 func (b *Box) SafeAlone() bool { return b.log.Copier.SafeAlone() }
 

@@ -103,3 +103,8 @@ func (g *Guard) closeAtBoot(now time.Duration, cause string) {
 		g.state.Circumstances |= local.Restored
 	}
 }
+
+// Restored reports whether the node is catching up with settings that may lack a friend, also since an earlier boot.
+func (g *Guard) Restored() bool {
+	return g.CatchingUp() && g.state.Began(local.Restored) && !g.state.Began(local.MovedWhole)
+}
