@@ -16,4 +16,5 @@ The first try failed for a disk that 0.7 had filled: it had not even room for th
 ## Time
 
 Eleven files applied a skew by hand, a person's row applied none, and a half-open log went by the date alone (F141, KW5, KS12). `Log.Correction` now has every correction, and friends overrule the date while the log is half open too.
+The outbox, alerts and couriers keep readings in memory, and cannot know the retimings until a replay has ended. They get the same sum in two steps, `Replayed` and `Shift`. Keeping each record's home and asking at every use was not tried: the timetables are sorted by those readings.
 A prototype's first form of this failed 24 seeds of the search, though it passed every script. The order of a half-open era must outlast the next catch-up, or the skews are worked out against the wrong term.

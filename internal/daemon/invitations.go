@@ -91,7 +91,7 @@ func (d *daemon) importInvitations() error {
 	}
 	err = d.changeFor(upkeep, func(now time.Duration, done func(error)) {
 		d.heedLog(now) // if the log is closed, the porter says so
-		d.invitations.porter.Node = invite.On(d.node)
+		d.invitations.porter.Node, d.invitations.porter.Dates = invite.On(d.node), d.node
 		d.invitations.porter.Import(now, file, func(word string) bool {
 			return d.passes.register.Revoked(access.DigestOf("invitation " + word).Pass())
 		}, done)

@@ -155,3 +155,23 @@ func TestAPouchFromAfterABlindCatchUpTakesOneTrip(t *testing.T) {
 	w.each(w.Start, "h1", "h2", "c1", "c2", "clinic")
 	w.reads(4*resumption, "m1")
 }
+
+func TestAFriendThatIsHeardLateTimesACouriersPouches(t *testing.T) {
+	t.Parallel()
+	w, brief := twoTowns(t, 1, 2, 10_000), byCourier("m1", 0)
+	w.CutPower("clinic")
+	brief.Deadline = 10 * time.Minute
+	w.entrusts(brief, byCourier("m2", 0))
+	w.Run(time.Minute)
+	w.each(w.CutPower, "home", "h1", "h2")
+	w.Run(20 * time.Minute)
+	w.StepClock("h1", -time.Hour)
+	w.each(w.Pause, "c1", "c2")
+	w.Start("h1")
+	w.Run(15 * time.Second)
+	w.each(w.Resume, "c1", "c2")
+	w.Run(resumption)
+	w.Start("clinic")
+	w.Run(resumption)
+	w.reads(resumption, "m2")
+}

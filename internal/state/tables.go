@@ -19,6 +19,8 @@ const (
 	Passes
 	// Invitations has what has been said about each name.
 	Invitations
+	// Dates ties a date to the log's clock, while an application has a time to keep.
+	Dates
 )
 
 // The tables of the page's conversations.

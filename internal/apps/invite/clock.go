@@ -13,6 +13,13 @@ const (
 	longestUnsaved = 10 * time.Minute
 )
 
+// Dates gives a time of day that goes by the clock of the node's log, for as long as it is kept. Friends correct that after a
+// restart, as they do for mail. Its methods are those of [node.Node].
+type Dates interface {
+	SteadyDate(now time.Duration) time.Time
+	KeepSteadyDate(now time.Duration, keep bool)
+}
+
 // A reading is one moment by the book's clock, which never steps, and by the time of day.
 type reading struct{ Clock, Wall time.Time }
 

@@ -21,6 +21,7 @@ type trace struct {
 	mail.AlertTrace
 	until  time.Duration // on the log's clock
 	record mark.Mark
+	home   maillog.Home // as it was replayed
 }
 
 func (t *trace) encode() []byte {
@@ -42,8 +43,8 @@ func (s *Sender) leaveTrace(now time.Duration, a *alert) {
 }
 
 func (s *Sender) replayTrace(record maillog.Record, r *wire.Reader) {
-	t := trace{record: record.Mark}
-	t.ID, t.Digest, t.until = string(r.Bytes(maxAlertID)), string(r.Bytes(maxAlertID)), max(0, wire.Millis(r)-record.Home.Skew())
+	t := trace{record: record.Mark, home: record.Home}
+	t.ID, t.Digest, t.until = string(r.Bytes(maxAlertID)), string(r.Bytes(maxAlertID)), max(0, maillog.Replayed(record, wire.Millis(r)))
 	s.addTrace(t)
 }
 

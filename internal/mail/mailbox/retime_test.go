@@ -186,3 +186,40 @@ func TestLimitUnmeasuredTimeNoFriendTimesTheMailOfARunThatHeardNone(t *testing.T
 		t.Error(ages)
 	}
 }
+
+func TestASteadyDateGoesByFriendsAndOutlastsATrim(t *testing.T) {
+	for _, step := range []time.Duration{0, 30 * day, -time.Hour, noDate} {
+		a := &aging{rig: newRig(t)}
+		a.own.box.KeepSteadyDate(a.now, true)
+		a.run(time.Minute)
+		from, began := a.own.box.SteadyDate(a.now), a.now
+		a.cut = true
+		a.restart(2*time.Hour, step)
+		a.link()
+		for _, next := range []func(){func() {}, a.trim, func() { a.restart(0, 0) }} {
+			next()
+			if passed, truly := a.own.box.SteadyDate(a.now).Sub(from), a.now-began; (passed - truly).Abs() > truly/50 {
+				t.Errorf("after a step of %s, it has counted %s of %s", step, passed, truly)
+			}
+		}
+	}
+}
+
+func TestADateThatWentBackAtARestartIsBehindUntilItIsSet(t *testing.T) {
+	a := &aging{rig: newRig(t)}
+	a.write()
+	for _, c := range []struct {
+		what   func()
+		behind bool
+	}{
+		{func() { a.restart(time.Hour, 0) }, false},
+		{func() { a.restart(0, -time.Hour) }, true},
+		{func() { a.run(2 * time.Hour); a.write(); a.restart(0, 0) }, true},
+		{func() { a.own.step = 0; a.write() }, false},
+		{func() { a.own.step = -day; a.write() }, false},
+	} {
+		if c.what(); a.own.box.DateIsBehind(a.now) != c.behind {
+			t.Errorf("at %s, with a step of %s, it is behind: %t", a.now, a.own.step, !c.behind)
+		}
+	}
+}

@@ -13,17 +13,18 @@ import (
 func (d Door) Retime(r maillog.Retiming, origin func(BodyID, mark.Mark) mark.Mark) {
 	o := d.o
 	for _, m := range sorts.Sorted(maps.Values(o.catalog.byNumber), byNumber) {
-		if m.to == nil || m.unsettled == nil || !o.log.Retimes(r, origin(m.shared, o.lineup.placeOf(m)), m.home) {
+		if m.to == nil || m.unsettled == nil || !o.log.Shift(r, origin(m.shared, o.lineup.placeOf(m)), m.home, &m.accepted, &m.due) {
 			continue
 		}
-		m.accepted, m.due = m.accepted-r.By, max(0, m.due-r.By)
-		if m.lapse == nil && m.IsSet() {
+		if m.due = max(0, m.due); m.lapse == nil && m.IsSet() {
 			o.timetable.deadlines.Set(m, m.due)
 		}
 	}
 	for number, l := range o.withholding.replayed {
-		if o.log.Retimes(r, origin(l.shared, cmp.Or(l.place, number)), l.home) {
-			l.accepted, l.due = l.accepted-r.By, max(0, l.due-r.By)
-		}
+		o.log.Shift(r, origin(l.shared, cmp.Or(l.place, number)), l.home, &l.accepted, &l.due)
+		l.due = max(0, l.due)
+	}
+	for _, c := range o.forgotten.cohorts { // each has keys of many records, and a key may be spent for too long but not too briefly
+		c.until -= min(0, r.By)
 	}
 }

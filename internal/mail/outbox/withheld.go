@@ -97,7 +97,7 @@ func (w *withholding) replay(record maillog.Record) {
 	}
 	_, number := readNote(r, record.Mark)
 	l := &withheldLetter{outcome: mark.Read(r, none), letterRecord: readLetter(r), home: record.Home}
-	l.accepted, l.due, l.cost = l.accepted-record.Home.Skew(), max(0, l.due-record.Home.Skew()), cost(record.Data)
+	l.accepted, l.due, l.cost = maillog.Replayed(record, l.accepted), max(0, maillog.Replayed(record, l.due)), cost(record.Data)
 	w.replayed[number] = l
 }
 
