@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 
+	//lint:ignore SA1019 no other package has the Salsa20/8 core, which scrypt is made of
 	"golang.org/x/crypto/salsa20/salsa"
 )
 
