@@ -63,6 +63,33 @@ func TestEntriesThatAreFreedInAnyOrderStayGoneAndTheRestKeepTheirCopies(t *testi
 	}
 }
 
+func TestALetterThatOneBranchHasFreedDoesNotReturnWithTheOther(t *testing.T) {
+	t.Parallel()
+	for _, trimmed := range []bool{false, true} {
+		w, twice := twoTowns(t, 1, 1, 10_000), labelled("clinic", "twice", 0)
+		twice.IdempotencyKey = "twice"
+		w.IgnoreOutcomes("clinic")
+		w.Snapshot("clinic")
+		w.try("clinic", twice)
+		w.Run(resumption)
+		w.Kill("c1")
+		w.lose("clinic", w.RollbackImage)
+		w.try("clinic", labelled("clinic", "stays", 0))
+		w.try("clinic", twice)
+		w.frees("twice")
+		for i := 0; trimmed && i < 40; i++ {
+			w.try("clinic", labelled("clinic", "bulk", 50_000))
+			w.frees("bulk")
+		}
+		w.Start("c1")
+		for range 2 {
+			w.Run(resumption)
+			(&reader{towns: w}).gets("stays")
+			w.lose("clinic")
+		}
+	}
+}
+
 func TestAnEntryThatWasFreedOnAnImageStaysGoneOnceTheBranchesAreJoined(t *testing.T) {
 	t.Parallel()
 	w := twoTowns(t, 1, 1, 10_000)
