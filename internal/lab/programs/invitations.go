@@ -111,7 +111,7 @@ func (p *program) speak(_ *node.Node, now time.Duration) {
 func (p *program) listInvitations(now time.Duration) {
 	sightings := map[identity.Name]sighting{}
 	for _, name := range p.guests() {
-		sightings[name] = sighting{absent, p.clock(), len(p.fact(wordFact(name)).calls), p.halfOpen}
+		sightings[name] = sighting{absent, p.clock(), len(p.fact(wordFact(name)).calls), p.halfOpen, false}
 	}
 	p.porter.All(now, func(all []client.Invitation, err error) {
 		if err != nil {
@@ -122,7 +122,7 @@ func (p *program) listInvitations(now time.Duration) {
 			name := identity.Name(i.Name)
 			switch p.shown[name] = i.State; {
 			case i.State == client.InvitationFriends || i.LeftS > 0 && i.State != client.InvitationReceived:
-				sightings[name] = sighting{there, sightings[name].at, sightings[name].calls, sightings[name].halfOpen}
+				sightings[name] = sighting{there, sightings[name].at, sightings[name].calls, sightings[name].halfOpen, false}
 			case !strings.HasSuffix(i.Text, "is withdrawn"):
 				delete(sightings, name)
 			}
