@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -85,4 +86,20 @@ func TestAHalfOpenNodeErasesNoWaitingMessageThatItLacks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHalfOpenNodeShowsNothingThatWasErased(t *testing.T) {
+	knownissue.Expect(t, "A half-open node's page can show an erased message")
+	w := newTown(t, sim.Options{Check: true}, clinic, farm)
+	w.markRead(clinic, w.get("opened")...)
+	ids := w.get("erased")
+	w.until("the copies", w.covered)
+	w.Kill(clinic)
+	w.markRead(clinic, ids...)
+	w.eraseRead("")
+	w.Kill(farm)
+	w.Start(clinic)
+	w.restart(w.Wipe)
+	w.wait(time.Minute)
+	w.shows("gap")
 }
