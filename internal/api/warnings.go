@@ -39,7 +39,7 @@ func (s Status) Warnings() []client.Warning {
 			"read and acknowledge mail, or free some space"+s.holders())
 	}
 	if len(s.Unsound) > 0 {
-		warn("folder_failing", "the node keeps trying these, so free some space, or mend the file or its disk: "+strings.Join(s.Unsound, ", "))
+		warn("folder_failing", "these have failed, so free some space, or mend the file or its disk: "+strings.Join(s.Unsound, ", "))
 	}
 	if s.Store.InMemory {
 		warn("in_memory", "data/ is in memory, so a power cut loses the mail that no friend has: stop the node, and move data/ to a disk")

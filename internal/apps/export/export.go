@@ -268,13 +268,5 @@ func (t *Table) cells(r *row) []string {
 	case logbook.Sent:
 		from, to = to, from
 	}
-	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), urgent, outcomes[r.outcome][0], outcomes[r.outcome][1], delay, asText(r.text), servedBy}
-}
-
-// asText also keeps a spreadsheet from making a number or a date of a text, such as a telephone number.
-func asText(text string) string {
-	if text != "" && strings.Trim(text, "0123456789 .,:/-+()%$Ee") == "" && strings.ContainsAny(text, "0123456789") {
-		return "'" + text
-	}
-	return lists.AsText(text)
+	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), urgent, outcomes[r.outcome][0], outcomes[r.outcome][1], delay, lists.AsText(r.text), servedBy}
 }

@@ -57,7 +57,7 @@ func ParseList(text string) (names []identity.Name, _ error) {
 	return names, err
 }
 
-func plainText(text string) string { return lineEnds.Replace(strings.TrimPrefix(text, "\ufeff")) }
+func plainText(text string) string { return lineEnds.Replace(strings.TrimPrefix(text, ByteOrderMark)) }
 
 // headerRow returns the line on which a table's header begins, or -1.
 func headerRow(lines []string) int {

@@ -52,15 +52,3 @@ func WriteTally(w io.Writer, ask []string, recipients iter.Seq[client.Recipient]
 	table.Flush()
 	return table.Error()
 }
-
-// AsText keeps a spreadsheet from taking a cell for a formula. Where the comma is the decimal sign, it
-// begins a new cell at each semicolon too.
-func AsText(cell string) string {
-	parts := strings.Split(cell, ";")
-	for i, part := range parts {
-		if strings.IndexAny(strings.TrimLeft(part, " \t\r\n\""), "=+-@＝＋－＠") == 0 {
-			parts[i] = "'" + part
-		}
-	}
-	return strings.Join(parts, ";")
-}

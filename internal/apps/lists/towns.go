@@ -2,6 +2,7 @@ package lists
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,12 +38,14 @@ func Towns(text string, names []identity.Name) map[string]string {
 	return towns
 }
 
+var townTitle = regexp.MustCompile(`^[ \x{a0}"']*(?i:towns?)[ \x{a0}"':]*$`)
+
 func townColumn(text string) map[string]string {
 	towns, lines := map[string]string{}, strings.Split(plainText(text), "\n")
 	head := headerRow(lines)
 	text = strings.Join(lines[max(head, 0):], "\n")
 	t, err := readHeader(text)
-	column := slices.IndexFunc(t.titles, func(title string) bool { return strings.EqualFold(unquote(title), "town") })
+	column := slices.IndexFunc(t.titles, func(title string) bool { return townTitle.MatchString(title) })
 	if err != nil || column < 0 {
 		return towns
 	}

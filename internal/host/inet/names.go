@@ -73,7 +73,7 @@ func orByMulticast(ctx context.Context, host string, usual func(context.Context,
 		}
 	}
 	if <-ended; failure != nil {
-		return nil, fmt.Errorf("no machine in the house answers to %s by multicast DNS, and %w", host, failure)
+		return nil, fmt.Errorf("no machine in the house answers to %s by multicast DNS, or a firewall here drops the answer, which comes from UDP port 5353; and %w", host, failure)
 	}
 	return known, nil
 }

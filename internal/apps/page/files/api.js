@@ -75,7 +75,9 @@ async function request(method, path, { body, headers, wait = 0 }) {
       cache: "no-store",
       signal: AbortSignal.timeout(1000 * (wait + answerSeconds)),
     });
-    answer = await (response.headers.get("Content-Type")?.startsWith("text/csv") ? response.blob() : response.json());
+    const type = response.headers.get("Content-Type") ?? "";
+    // Without that mark, a spreadsheet garbles accents.
+    answer = type.startsWith("text/csv") ? new Blob(["\uFEFF", await response.blob()], { type }) : await response.json();
   } catch (cause) {
     throw new Error("the node does not answer", { cause });
   }

@@ -7,7 +7,5 @@ import { onSubmit, saveAs } from "./dom.js";
 const exportSeconds = 120;
 
 onSubmit("export", async () => {
-  /** @type {Blob} */
-  const table = await call("GET", "export", { wait: exportSeconds });
-  saveAs("voltmesh-log.csv", new Blob(["\uFEFF", table], { type: table.type })); // without that mark, Excel garbles accents
+  saveAs("voltmesh-log.csv", await call("GET", "export", { wait: exportSeconds }));
 });
