@@ -34,7 +34,7 @@ test("a name that the page mutes is kept and counted, and another still rings", 
   await clinic.locator("#back").click();
   await listen(clinic);
   for (const text of ["a", "b", "c"]) await voltmesh("home-1", ["send", "clinic", text, "--urgent", "--wait"]);
-  await see(clinic, "#peers a", "home-1", "Muted", "3 new");
+  await see(clinic, "#peers a", "home-1", "Muted", "Urgent · 3 new");
   assert.deepEqual([await rang(), await clinic.locator("#alarm a").count(), await clinic.title()], [0, 0, "(3) Voltmesh"]);
 
   await voltmesh("home-2", ["send", "clinic", "chest pain", "--urgent", "--wait"]);
@@ -61,4 +61,16 @@ test("the log has each message, muted or not", async () => {
     ["first", "a", "b", "c", "chest pain"],
   );
   await inspect(clinic, "log");
+});
+
+test("removing says that the log loses rows, and erasing keeps what was typed in a conversation that stays", async () => {
+  await clinic.evaluate(() => localStorage.setItem("typed home-2", JSON.stringify({ text: "On our way" })));
+  await clinic.getByRole("button", { name: "Erase conversations" }).click();
+  await see(clinic, "#erase output", "are erased");
+  await clinic.evaluate(() => location.assign("#/messages/home-2"));
+  await see(clinic, ".bubble", "chest pain");
+  assert.equal(await clinic.inputValue("#text"), "On our way");
+  const asked = clinic.waitForEvent("dialog");
+  await clinic.locator("#remove").click();
+  assert.match((await asked).message(), /log of messages/);
 });

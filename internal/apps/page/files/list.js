@@ -21,7 +21,7 @@ let current = "";
 function summarize(name, unsent, query) {
   const thread = book.threads.get(name) ?? [];
   const unread = thread.filter((message) => message.unread);
-  const urgent = unread.find(isPressing);
+  const urgent = unread.find((message) => message.urgent || isPressing(message)); // a muted name's does not ring, but still shows
   const [last, draft] = [thread.at(-1), unsent.at(-1)];
   const lastAt = last?.at ? Date.parse(last.at) + 1000 * (last.delay_s ?? 0) : 0;
   const draftLeads = draft && (!last || (unread.length === 0 && (!draft.stopped || madeAt(draft) > lastAt + 1000)));

@@ -406,7 +406,7 @@ part("remove").addEventListener("click", () =>
     const name = peer;
     const stays = "Waiting messages are cancelled. Any that may arrive all the same stay here, and so do unread ones.";
     const cursor = encodeURIComponent(lastCursor());
-    if (!confirm(`Remove the conversation with ${name}, for every device? ${stays}`)) return;
+    if (!confirm(`Remove the conversation with ${name}, for every device? Its rows leave the log of messages too. ${stays}`)) return;
     for (const { key, stopped, confirmed, unentered } of drafts().filter(({ to }) => to === name))
       (stopped || (confirmed && !unentered) ? forget : cancelDraft)(key);
     removing = true;

@@ -126,12 +126,14 @@ onSubmit("free", async () => {
 
 onSubmit("erase", async () => {
   const cursor = encodeURIComponent(lastCursor());
+  const stays = (/** @type {import("../types.js").Entry} */ { kind, state, unread }) => unread || (kind === "sent" && !state);
+  const staying = new Set([...book.threads].flatMap(([name, thread]) => (thread.some(stays) ? [`typed ${name}`] : [])));
   const failures = [...book.threads.values()].flat().filter(isFailure);
   const names = new Set([...failures.map((each) => each.with), ...drafts().flatMap(({ stopped, to }) => (stopped ? [to] : []))]);
   const failed = names.size > 0 ? `\n\nMessages to these names have failed, and are erased too: ${[...names].join(", ")}.` : "";
   if (!confirm(`Erase all conversations, for every device? Unread and waiting messages stay. This cannot be undone.${failed}`)) return;
   await call("DELETE", `conversations?keep_unread=true&seen=${cursor}`);
   for (const { key, stopped } of drafts()) if (stopped) forget(key);
-  for (const name of Object.keys(localStorage)) if (name.startsWith("typed ")) localStorage.removeItem(name);
+  for (const name of Object.keys(localStorage)) if (name.startsWith("typed ") && !staying.has(name)) localStorage.removeItem(name);
   return "The conversations are erased, but for any unread messages, and any that were waiting.";
 });
