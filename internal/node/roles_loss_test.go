@@ -116,6 +116,22 @@ func TestAPassedLetterGoesToAMemberThatHasNothingLater(t *testing.T) {
 	}
 }
 
+func TestALaterLetterThatIsTakenBackLeavesItsMemberClear(t *testing.T) {
+	net, ids := lettersInDoubt(t, 0, 1)
+	appoint(t, net, 2, identity.Role{Members: nurses[:1], Former: nurses[1:]})
+	toEach(net.Start, "first", "second")
+	net.Run(time.Minute)
+	later := net.Send("home", mail.Offer{To: nurse, Deadline: 20 * time.Second})
+	net.Run(4900 * ms)
+	net.Pause("first") // it has answered the probe, and is handed the later letter all the same
+	net.Run(time.Minute)
+	net.Resume("first")
+	net.Start("third")
+	if net.Run(time.Minute); !slices.Equal(idsAt(net, "first"), ids) || stateAtHome(net, later.ID).Reason != mail.Expired {
+		t.Errorf("the member has %d letters, and the others wait for %v", len(net.Inbox("first")), waitsAtHome(net))
+	}
+}
+
 // The home's image has a letter with the second member, and one to that member's own name behind it.
 func TestALetterThatGoesBackToItsRoleOnAnImageArrivesOnce(t *testing.T) {
 	for seed := range uint64(3) {

@@ -190,3 +190,68 @@ func TestKeysThatEndInTwoRolesNamesAreNoRepeatsUnderNewKeys(t *testing.T) {
 		t.Errorf("%d letters have arrived", lettersAtClinics(net))
 	}
 }
+
+func TestCouriersTakeMailThatARestartFindsAmongARolesLetters(t *testing.T) {
+	net := townWithNurse(t, 0)
+	toEach(net.Kill, nurses...)
+	direct := offer("first", 10)
+	direct.Couriers = mail.WithCouriers
+	for _, o := range []mail.Offer{toNurse(""), direct, toNurse("")} {
+		net.Send("home", o)
+	}
+	net.Run(100 * ms)
+	net.Kill("home")
+	net.Start("home")
+	net.Run(time.Minute)
+	net.Kill("home")
+	net.Start("first")
+	if net.Run(time.Minute); len(net.Inbox("first")) != 1 {
+		t.Errorf("the member has %d letters", len(net.Inbox("first")))
+	}
+	net.Start("home")
+	if net.Run(time.Minute); len(net.Inbox("first")) != 3 {
+		t.Errorf("the role's letters wait for %v", waitsAtHome(net))
+	}
+}
+
+func TestASenderWithAFullDiskSendsWhatWaitsWithARole(t *testing.T) {
+	net, letters := townWithNurse(t, 0), 0
+	toEach(net.Kill, nurses...)
+	for ; letters < 300; letters++ {
+		answer := net.Send("home", mail.Offer{To: nurse, Body: make([]byte, 5000)})
+		if net.Run(100 * ms); answer.Err != nil {
+			t.Fatal(letters, answer.Err)
+		}
+	}
+	net.SetDiskFull("home", true)
+	net.Run(time.Hour)
+	net.Start("second")
+	if net.Run(time.Minute); len(net.Inbox("second")) != letters {
+		t.Errorf("%d letters have arrived", len(net.Inbox("second")))
+	}
+}
+
+func TestALetterThatHasLongWaitedGoesSoonAfterAMemberCanTakeIt(t *testing.T) {
+	for seed := range uint64(3) {
+		net := townWithNurse(t, seed)
+		toEach(net.Kill, "first", "third")
+		spoil := []func(identity.Name, bool){net.SetDiskFull, net.SetDiskFailing, func(name identity.Name, cut bool) {
+			for _, friend := range []identity.Name{"mast", "hub"} {
+				if net.Restore(name, friend); cut {
+					net.Cut(name, friend)
+				}
+			}
+		}}[seed]
+		spoil("second", true)
+		net.Send("hub", offer("second", 100)) // only a write shows that a disk fails
+		net.Run(time.Minute)
+		net.Send("home", toNurse(""))
+		net.Run(3 * time.Hour)
+		spoil("second", false)
+		if !net.RunUntil(30*time.Second, func() bool {
+			return slices.ContainsFunc(net.Inbox("second"), func(m sim.Received) bool { return m.Role == nurse })
+		}) {
+			t.Errorf("seed %d: it waits for %v", seed, waitsAtHome(net))
+		}
+	}
+}

@@ -4,7 +4,7 @@
 
 **Cause.** Once any later letter was with any member, the letter in doubt was given up for all of them, though order holds only at each.
 
-**Fix.** The three rules that gave it up now each rule out one member: its last is higher, it has a later letter in doubt, or it was handed a later one. The letter goes to a member that is left, and is tied to that one.
+**Fix.** The three rules that gave it up now each rule out one member: its last is higher, it has a later letter in doubt, or a later one has left for it. The letter goes to a member that is left, and is tied to that one.
 The member whose return ends the poll is such a one, so new mail is kept from it for up to 5 s, and goes to the others meanwhile.
 
 **The model** shows that the tie is needed (`stayPassed`), and broke my first draft. After an image, a letter that had gone back to the role had a higher number than a lost later one, so a lost last is now compared with its place.

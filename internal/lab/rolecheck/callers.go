@@ -205,6 +205,7 @@ func (c *caller) compose(n *node.Node, now time.Duration) *letter {
 	l := &letter{index: len(s.letters), from: c.index, first: at}
 	l.Offer = mail.Offer{To: role, Deadline: draw.OneOf(d, mail.MaxDeadline, mail.MaxDeadline, d.Duration(time.Second, time.Minute))}
 	l.Body = append(fmt.Appendf(nil, bodyHead, l.index), bytes.Repeat([]byte{'.'}, draw.OneOf(d, 0, 0, 100, 1000))...)
+	l.Urgent = s.Changes > 0 && d.Chance(0.1)
 	if d.Chance(c.keyed) {
 		stamp, _ := n.KeyStamp(now)
 		l.IdempotencyKey = fmt.Sprint("role ", l.index, " ", draw.OneOf(d, stamp, stamp, ""))

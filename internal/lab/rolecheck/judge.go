@@ -271,7 +271,7 @@ func (j *judge) passedEverywhere(l *letter, members []identity.Name) bool {
 			unknown := slices.ContainsFunc(other.states, func(s state) bool {
 				return s.Reason == mail.Unknown && s.at >= l.first && (s.ServedBy == "" || s.ServedBy == member)
 			})
-			return other != l && (arrived || unknown)
+			return other != l && (arrived || unknown || other.index > l.index && other.leftFor == member)
 		}
 		laterRow := func(r scenario.Row) bool { return r.From == l.from && r.At >= l.first && j.name(r.To) == member }
 		return member != j.name(l.from) && !slices.ContainsFunc(j.callers[l.from].own, laterLetter) && !slices.ContainsFunc(j.Scenario.Traffic, laterRow)

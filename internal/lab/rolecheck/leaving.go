@@ -32,16 +32,16 @@ func (c *caller) watch(n *node.Node, now time.Duration) {
 	known, is := n.Role(role)
 	roster := slices.IndexFunc(c.set.rosters, func(r roster) bool { return is && r.Body() == known.Body() })
 	c.heard = append(c.heard, hearing{c.clock(), roster})
-	if len(c.set.rosters) == 1 || !slices.ContainsFunc(c.own, func(l *letter) bool { return len(l.states) == 0 }) {
+	if !slices.ContainsFunc(c.own, func(l *letter) bool { return l.accepted && len(l.states) == 0 }) {
 		return
 	}
 	waiting, _, _ := n.Outbox(now, "", 1<<20)
 	for _, w := range waiting {
 		switch i := slices.IndexFunc(c.own, func(l *letter) bool { return l.id == w.ID }); {
-		case i < 0, w.State != mail.Pending, w.WaitingFor == mail.ForCopies:
-		case w.ServedBy == "":
+		case i < 0, w.WaitingFor == mail.ForCopies:
+		case w.ServedBy == "" && w.State == mail.Pending:
 			c.own[i].unleftAt = c.clock()
-		case c.own[i].leftAt == 0:
+		case w.ServedBy != "" && c.own[i].leftAt == 0:
 			c.own[i].leftAt, c.own[i].leftFor, c.own[i].leftIn = c.clock(), w.ServedBy, n
 		}
 	}

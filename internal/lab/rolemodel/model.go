@@ -30,7 +30,7 @@ const (
 	heedLasts                      // that one does not go to a member that has taken a higher number, or a lost one above its place
 	heedLostLasts                  // nor to one that takes a lost letter after the poll, or loses history
 	heedTaken                      // nor to one that has a later letter in doubt, which is asked about first
-	yieldToLater                   // nor to one that a later letter has been handed to
+	yieldToLater                   // nor to one that a later letter has left for
 	stayPassed                     // and it does not move on if there is such a member
 	callRoll                       // after a start, every member is heard before a letter moves, leaves or expires
 	stayIfPassed                   // and one does not move if its member's last shows that it has left
@@ -175,9 +175,7 @@ func (m *model) hand(s *state, n, to uint8) {
 	if s.unheard&(1<<l.with) != 0 {
 		next.stoodAs = n
 	}
-	if s.write(next); to != nobody && m.without != yieldToLater {
-		s.pass(l.key, to)
-	}
+	s.write(next)
 }
 
 // pass keeps the letters in doubt that came before a message from a member.
@@ -277,9 +275,12 @@ func (m *model) steps(s state) {
 	}
 	for _, n := range waiting { // later mail may pass the letters in doubt, so that it need not wait for a member that is off
 		l := s.log[n]
+		if first := s.log[append(handed, 0)[0]]; l.doubted && first.there && s.turns[l.key] < s.turns[first.key] {
+			l.passed |= 1 << first.with // while that is there
+		}
 		for to := range uint8(members) {
 			ready := room > 0 && s.unheard == 0 && !l.astray && !(l.doubted && s.anyInDoubt()) && l.passed&(1<<to) == 0
-			step(ready && s.mayJoin(l, to, handed), func(s *state) { m.hand(s, n, to) })
+			step(ready && s.mayJoin(l, to, handed), func(s *state) { s.log[n].passed = l.passed; m.hand(s, n, to) })
 		}
 		if !l.doubted {
 			break
@@ -331,6 +332,9 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		}
 		present := s.dismissed&(1<<l.with) == 0 || m.without == onlyPresent
 		step((previous == 0 || previous == to.last || s.log[previous].left) && !l.lapsed && !l.left && !outrun && s.unheard == 0 && present, func(s *state) {
+			if m.without != yieldToLater {
+				s.pass(l.key, l.with)
+			}
 			if s.log[n].left = true; m.without != noteFirst {
 				s.copy()
 			}

@@ -183,7 +183,7 @@ func (h *hunt) advance(now time.Duration) (next time.Duration) {
 	h.advancePolls(now)
 	h.dropGone()
 	if ends, calling := h.advanceRoll(now); calling {
-		if len(h.handed) > 0 && h.handed[len(h.handed)-1].after != nil { // mail to the member's own name does not wait for the call
+		if h.holdsUpOthers() {
 			h.move(now, h.role)
 		}
 		return ends
@@ -198,6 +198,11 @@ func (h *hunt) advance(now time.Duration) (next time.Duration) {
 		return min(next, h.seek(now, members))
 	}
 	return next
+}
+
+// holdsUpOthers reports whether other mail to the member waits behind a handed letter.
+func (h *hunt) holdsUpOthers() bool {
+	return slices.ContainsFunc(h.handed, func(m *message) bool { return m.after != nil && m.after.role != h.role })
 }
 
 // dismiss takes the handed letters back from one that is no member any more.
@@ -318,6 +323,7 @@ func (h *hunt) handOut(now time.Duration, members []identity.Name) (next time.Du
 		if left = left.less(m); h.mustStay(m) {
 			h.hand(now, m, body, to, tied)
 			h.tied = append(h.tied, m)
+			h.revival.pass(to, m.place())
 			continue
 		}
 		if h.hand(now, m, body, to, free); len(h.handed) == 0 {
@@ -395,7 +401,6 @@ func (h *hunt) hand(now time.Duration, m *message, body []byte, to identity.Name
 	o.queue(m.to).prompt = true
 	o.number(now, m, body, nil)
 	if o.repeatPurge(now, was, body); to != h.role {
-		h.revival.pass(to, m.place())
 		m.to.queue.tryAgain(now)
 	}
 }

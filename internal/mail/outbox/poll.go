@@ -145,10 +145,12 @@ func (b ballot) tookALookalike() bool {
 }
 
 // soleDoubter returns the one member that cannot rule out a first try from older keys, as v0.6 cannot, if all the others have.
-// The letter can go to that one as it would by its name, since a member knows a repeat by its content.
+// The letter can go to that one as it would by its name, since a member knows a repeat by its content. That is so only if
+// v0.7 would have written the same.
 func (p *poll) soleDoubter(h *hunt) identity.Name {
 	m, i := p.letter, slices.IndexFunc(p.ballots, ballot.inDoubt)
-	if i < 0 || p.failed || m.posting != astray || m.left || m.fingerprint == nil || !slices.Contains(h.members(), p.ballots[i].bar.To) ||
+	if i < 0 || p.failed || m.posting != astray || m.left || m.fingerprint == nil || m.trailer != m.trailer.WithoutRoleKey() ||
+		!slices.Contains(h.members(), p.ballots[i].bar.To) ||
 		slices.ContainsFunc(p.ballots[i+1:], ballot.inDoubt) || slices.ContainsFunc(p.ballots, ballot.tookALookalike) {
 		return ""
 	}

@@ -37,6 +37,18 @@ func (r *revival) pass(member identity.Name, place mark.Mark) {
 	r.passed[member] = mark.Max(r.passed[member], place)
 }
 
+// leaves takes any letter, as its first piece goes.
+func (s *switchboard) leaves(m *message) {
+	if h := s.find(m.role); h != nil {
+		h.revival.pass(m.to.name, m.place())
+	}
+}
+
+// isOvertaken reports whether later letters are handed to a member. That is clear again if they are taken back.
+func (h *hunt) isOvertaken(m *message) bool {
+	return len(h.handed) > 0 && m.place().Less(h.handed[len(h.handed)-1].place())
+}
+
 // isClear reports whether no later letter may have reached a member. A lost number has no order with those that a letter got by moving.
 func (h *hunt) isClear(m *message, member identity.Name) bool {
 	place, last := h.o.lineup.placeOf(m), h.o.roles.lasts[member]
@@ -47,7 +59,7 @@ func (h *hunt) isClear(m *message, member identity.Name) bool {
 func (h *hunt) mayGoTo(m *message, member identity.Name) bool {
 	switch m.posting {
 	case barred:
-		return h.isClear(m, member)
+		return h.isClear(m, member) && !(member == h.member && h.isOvertaken(m))
 	case tied:
 		return h.only[m] == member
 	}
@@ -60,7 +72,7 @@ func (h *hunt) mustStay(m *message) bool {
 		return false
 	}
 	names, _ := h.polled()
-	return m.posting == tied || slices.ContainsFunc(names, func(name identity.Name) bool { return !h.isClear(m, name) })
+	return m.posting == tied || h.isOvertaken(m) || slices.ContainsFunc(names, func(name identity.Name) bool { return !h.isClear(m, name) })
 }
 
 // nextRevived returns the first letter in doubt, if that may be handed to a member now.

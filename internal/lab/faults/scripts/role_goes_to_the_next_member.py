@@ -56,6 +56,7 @@ arrives_at(first)
 write(5)
 assert first.process
 first.process.send_signal(signal.SIGSTOP)
+os.waitid(os.P_PID, first.process.pid, os.WSTOPPED)  # until all its threads have stopped it may answer, and the letter would rightly stay with it
 arrives_at(second)
 write(5)
 first.process.send_signal(signal.SIGCONT)
