@@ -113,6 +113,10 @@ With the roll call and the narrower judge, 3,000 new seeds from 520,000 and 530,
 Those seeds could not show a missing roll call: a client's cursor or the first member gave the image away. One seed in twelve now hides it from all but a later member, and the judge allows no double if both members were in reach.
 Without the call, 14 of 120 such seeds had a double. They also showed that a letter which was accepted on an image was passed for no good reason, as two branches' numbers have no order. Such a letter fails at once, as before.
 
+A quarter of the seeds now change or end the role up to eight times, while its members are off, full or hung in turns. Each program looks at its outbox and its node's role every second, which bounds when a letter left and by which notice.
+On bf5794b4, 150 seeds from 8,200,000 had 17 with a letter at a dismissed member, 3 with letters swallowed by a spoilt disk, and 10 with a passed letter that had a clear member.
+The narrower judge then found a fault in my own rule (seed 8300219): a later letter ruled a member out as it was handed, though it was taken back and never left.
+
 ## Dividing the outbox
 
 Roles would have added about 40 methods to `Outbox`, which had 248 even without them. Sixteen types now have the state and the methods of one job each, and 96 are left.

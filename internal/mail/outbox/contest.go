@@ -16,7 +16,7 @@ func (s *switchboard) isNode(name identity.Name) bool {
 	withdrawn := func(d identity.Delegation) bool { return d.Names.Covers(name) && notices.Withdrawn(d) }
 	_, pinned := s.o.Pins.Of(name.ID())
 	return name == s.o.name ||
-		!notices.Revoked(name) && (s.o.Pins.Lacks(name) || pinned && !slices.ContainsFunc(notices.Delegations(), withdrawn))
+		!notices.Out(name) && (s.o.Pins.Lacks(name) || pinned && !slices.ContainsFunc(notices.Delegations(), withdrawn))
 }
 
 // isRole is false for a name that is a node's too.

@@ -48,16 +48,7 @@ const (
 	mostDoublings  = 6
 )
 
-// members are those that a letter can go to, in their order.
-func (h *hunt) members() []identity.Name {
-	role, _ := h.o.Self.Notices.Role(h.role)
-	if h.o.roles.isNode(h.role) {
-		return nil
-	}
-	return slices.DeleteFunc(role.Members, func(name identity.Name) bool { return h.isOwn(name) || h.o.Self.Notices.Revoked(name) })
-}
-
-func (h *hunt) isOwn(name identity.Name) bool { return name == h.o.name || name == h.role }
+func (h *hunt) members() []identity.Name { return h.o.roles.members(h.role) }
 
 func (h *hunt) over() bool {
 	q := h.o.queueOf(h.role)

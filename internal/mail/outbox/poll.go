@@ -43,7 +43,7 @@ const mostPolls = 16
 // polled are the names that may have had a letter to the role. It also reports whether revoked ones may have, which cannot be asked.
 func (h *hunt) polled() (names []identity.Name, someRevoked bool) {
 	role, _ := h.o.Self.Notices.Role(h.role)
-	names = slices.DeleteFunc(append(role.Members, role.Former...), h.isOwn)
+	names = slices.DeleteFunc(append(role.Members, role.Former...), func(name identity.Name) bool { return name == h.o.name || name == h.role })
 	return slices.DeleteFunc(slices.Clone(names), h.o.Self.Notices.Revoked), slices.ContainsFunc(names, h.o.Self.Notices.Revoked)
 }
 
