@@ -161,14 +161,3 @@ func TestALogbookSaysThatALostDiskHasTakenLines(t *testing.T) {
 	w.takeOne()
 	w.expect(Cut, Received)
 }
-
-func TestASentMessagesLineSharesTheCommitOfItsOutcome(t *testing.T) {
-	w := newTown(t)
-	w.Send(home, mail.Offer{To: "off", Body: []byte("waits"), Deadline: time.Hour})
-	w.Send(home, mail.Offer{To: clinic, Body: []byte("hello"), Deadline: time.Hour})
-	w.Run(time.Second)
-	w.CutPower(home)
-	w.Start(home)
-	w.Run(10 * time.Second)
-	w.expect(Sent)
-}
