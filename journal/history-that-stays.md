@@ -51,7 +51,7 @@ Refusing would leave a router with no export. It now reads its sources once for 
 
 ## The search
 
-It now holds a node to unread lines and to lines with no copies, and half of its pages copy little. A gap excuses only a line whose row no disk in reach has. With this judge, 0.7 loses unread mail in seeds 36 and 111 of `--aim apps`. Its pages cannot be made to copy little, so only the scripts show its loss of read history.
+It now holds a node to unread lines and to lines with no copies, and half of its pages copy little. A gap excuses only a line whose row no disk in reach has. With this judge, 0.7 loses unread mail in seed 111 of `--aim apps`. Its pages cannot be made to copy little, so only the scripts show its loss of read history.
 
 Seen and not fixed, all on 0.7 too:
 
