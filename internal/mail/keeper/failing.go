@@ -13,7 +13,7 @@ import (
 // those. So it takes a higher safe mark only if the label on its disk admits a loss, as a full disk can still be made to.
 
 const (
-	// A write that takes this long counts as failed until it ends. That is before the owner calls the keeper silent.
+	// A write that takes this long counts as failed until a later one ends in time. That is before the owner calls the keeper silent.
 	hungAfter = 15 * time.Second
 	// While one does, others take less. Or a letter would wait that long for each of its ends. Those shorten no further
 	// write's time, or the writes of a disk that is only slow would keep each other hung.
@@ -24,7 +24,7 @@ const (
 
 // unwritable reports whether a shelf's changes stay in memory.
 func (k *Keeper) unwritable(s *shelf) bool {
-	return s.failed || s.hung || k.absent || forLabels(k.disk.Room()) <= 0
+	return s.failed || s.hung || s.late || k.absent || forLabels(k.disk.Room()) <= 0
 }
 
 // remember takes messages that have no batch into the label, and reports whether it could.
@@ -64,15 +64,23 @@ func (k *Keeper) mend(now time.Duration, s *shelf) (next time.Duration) {
 	if slices.ContainsFunc(k.shelves, func(other *shelf) bool { return other.hung && now >= other.triedAt+hungAfter }) {
 		hungAt = s.triedAt + hungTooAfter
 	}
+	if s.writing != nil && !s.writing.Erase && now >= s.triedAt+hungAfter {
+		s.writing.late = true
+	}
 	switch {
-	case k.expired(s) || s.outdated || s.hung:
+	case k.expired(s) || s.outdated:
+	case s.hung && !s.writing.late:
+		return s.triedAt + hungAfter
+	case s.hung:
 	case s.writing != nil && now < hungAt:
 		return hungAt
 	case s.writing != nil && !s.writing.Erase:
 		s.hung, s.session = true, nil
 		l := s.writing.label // the disk may yet get it
 		l.Safe = s.label.Safe
-		s.relabel(l)
+		if s.relabel(l); !s.writing.late {
+			return s.triedAt + hungAfter
+		}
 	case k.absent:
 	case s.writing == nil && s.session != nil && !s.admitted && !s.failed && forLabels(k.disk.Room()) <= 0:
 		w := &write{layout: s.layout, admits: true}

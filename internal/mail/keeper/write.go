@@ -22,6 +22,7 @@ type write struct {
 	first  uint64 // the index of the first record that it appends
 	added  []held
 	admits bool // see failing.go
+	late   bool // it has taken hungAfter
 
 	session *session
 	stored  uint64 // in that session's stream
