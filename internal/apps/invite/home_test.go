@@ -41,7 +41,8 @@ type home struct {
 	linked  bool
 	keys    identity.Generation // of every other name
 	revoked bool
-	fuse    int // the steps until it is killed, or negative
+	role    bool // every other name is one
+	fuse    int  // the steps until it is killed, or negative
 	rows    rows
 	writes  int // of rows
 	tray    []mail.Message
@@ -75,9 +76,11 @@ func (h *home) do(effect func()) error {
 
 func (h *home) Keys(identity.Name) (identity.Generation, bool) { return h.keys, h.revoked }
 
-func (h *home) running() time.Duration          { return h.now.Sub(time.Unix(0, 0)) }
-func (h *home) Wall() time.Time                 { return h.now.Add(h.skew) }
-func (h *home) Random() string                  { return rand.Text() }
+func (h *home) running() time.Duration                   { return h.now.Sub(time.Unix(0, 0)) }
+func (h *home) Wall() time.Time                          { return h.now.Add(h.skew) }
+func (h *home) Random() string                           { return rand.Text() }
+func (h *home) Role(identity.Name) (identity.Role, bool) { return identity.Role{}, h.role }
+
 func (h *home) LastGiveUp() uint64              { return h.giveUps }
 func (h *home) Removals(name identity.Name) int { return h.removed[name] }
 func (h *home) Befriend(c identity.Card) error  { return h.do(func() { h.added = append(h.added, c) }) }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/readers"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 	"harborline.example/voltmesh/internal/state"
@@ -18,6 +19,7 @@ type Node interface {
 	Sent(now time.Duration, id string) (mail.Outcome, error)
 	Cancel(now time.Duration, id string, done func(mail.Outcome, error))
 	LastGiveUp() uint64
+	Role(identity.Name) (_ identity.Role, is bool)
 	// Letters returns the oldest in the porter's tray, for a caller who frees them in this event.
 	Letters(now time.Duration) ([]mail.Message, error)
 }
