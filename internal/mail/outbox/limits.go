@@ -101,6 +101,8 @@ func (l *limits) admit(now time.Duration, offer *mail.Offer) error {
 		if err := l.admitTo(q, offer); err != nil {
 			return err
 		}
+	} else if err := l.o.strangers.admit(now, offer); err != nil {
+		return err
 	}
 	if !offer.Urgent {
 		return cmp.Or(l.admitToWay(now, offer), l.admitToStage(now, offer))
