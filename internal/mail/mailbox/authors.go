@@ -15,15 +15,13 @@ type Authors struct {
 	present, left map[mail.Tray]bool
 }
 
-// Authors lists all names, so one should serve a whole call. It has nobody while the mail is closed, when no letter shows either.
+// Authors lists all people, so one should serve a whole call. It has nobody while the mail is closed, when no letter shows either.
 func (p People) Authors(now time.Duration) *Authors {
-	a := &Authors{p, map[mail.Tray]bool{}, map[mail.Tray]bool{}}
-	all, _ := p.tenancies(now)
+	all, _ := p.present(now)
+	c, _ := p.census(now)
+	a := &Authors{p, map[mail.Tray]bool{}, c.noted}
 	for _, t := range all {
 		a.present[t.Tray] = true
-		for _, tray := range t.left {
-			a.left[tray] = true
-		}
 	}
 	return a
 }
