@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mailbox"
 )
 
 // Waits for the disk are counted in ticks, so that a process that was paused does not blame its disk.
@@ -15,6 +16,9 @@ const (
 	// A write holds up only the calls that wait for it. They are let go after this many of warningPoll.
 	writeTicks = 5
 )
+
+// readsInAnEvent is far more than a page takes from a sound disk.
+const readsInAnEvent = 500 * time.Millisecond
 
 var (
 	errReadHangs  = errors.New("the disk has not answered a read")
@@ -32,6 +36,7 @@ func (h host) fromDisk(read func() []byte) []byte {
 	}
 	result, second := make(chan []byte, 1), time.NewTicker(time.Second)
 	defer second.Stop()
+	defer func(began time.Time) { d.readFor += time.Since(began) }(time.Now())
 	d.reading.Go(func() { result <- read() })
 	for range readTicks {
 		select {
@@ -43,6 +48,10 @@ func (h host) fromDisk(read func() []byte) []byte {
 	d.broken(errReadHangs)
 	return nil
 }
+
+var _ mailbox.ReadTimer = host{}
+
+func (h host) Overdue() bool { return h.d.readFor > readsInAnEvent }
 
 func (h host) Read(log string, index uint64) []byte {
 	if record := h.Recent(log, index); record != nil && !h.d.halted.Load() { // as for most letters, which need then wait for no other goroutine

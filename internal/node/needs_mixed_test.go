@@ -46,6 +46,7 @@ func (p pageAt) Take(now time.Duration, entries []mail.Entry) []mail.Entry {
 }
 
 func (pageAt) Freed(time.Duration, []mail.Entry) {}
+func (pageAt) Postponed(time.Duration)           {}
 
 func (l *ledger) readers(n *node.Node) readers.Readers {
 	var needs readers.Needs

@@ -14,3 +14,6 @@ func (n *Node) SetScribe(s mailbox.Scribe) { n.mail.SetScribe(s) }
 func (n *Node) Envelope(now time.Duration, e mail.Entry) (_ mail.Message, found bool) {
 	return n.mail.Envelope(now, e)
 }
+
+// Overdue is [mailbox.Box.Overdue].
+func (n *Node) Overdue() bool { return n.mail.Overdue() }

@@ -73,7 +73,7 @@ func (b *Book) scanStep(now time.Duration) error {
 	if !b.kept && len(b.marked) == 0 || b.tray.Personal() && tray.Empty() && !b.shelf.node.HalfOpen() { // which may have older mail to show
 		return nil
 	}
-	for effort := 0; effort < stepEffort; {
+	for effort := 0; effort == 0 || effort < stepEffort && !b.shelf.node.Overdue(); {
 		lists := b.kept && !b.full()
 		after := b.listed
 		if !lists {

@@ -38,9 +38,8 @@ func (w *town) ackOne() {
 	w.Helper()
 	answer := errors.New("no answer")
 	w.event(func(now time.Duration) {
-		r := readers.OfTray(w.boot, mail.OwnTray).With(readers.Needs{Look: func(now time.Duration, entries []mail.Entry) error {
-			w.books.Freeing(now, mail.OwnTray, entries)
-			return nil
+		r := readers.OfTray(w.boot, mail.OwnTray).With(readers.Needs{Look: func(now time.Duration, entries []mail.Entry) (int, error) {
+			return w.books.Freeing(now, mail.OwnTray, entries), nil
 		}})
 		if _, cursor, err := r.Inbox(now, readers.Default, "", 1); err == nil {
 			r.Ack(now, readers.Default, cursor, func(err error) { answer = err })

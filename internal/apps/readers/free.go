@@ -16,9 +16,15 @@ type Needs struct {
 	// Forwards are those of the settings. Each holds all mail until its reader has moved.
 	Forwards []Forward
 	Page     Page // or nil
-	// Look, if set, sees the mail in the event that frees it. Nothing is acknowledged or freed if it fails.
-	Look func(now time.Duration, freeing []mail.Entry) error
+	// Look, if set, sees the mail in the event that frees it. Nothing is acknowledged or freed if it fails. It sees at least
+	// the first entry, and may leave the rest to a later event.
+	Look func(now time.Duration, freeing []mail.Entry) (seen int, _ error)
+	// Unfinished, if set, is called in each event that frees some and leaves more. The Page sees to those in any case.
+	Unfinished func()
 }
+
+// mostInAnEvent keeps a node relaying while it frees a large inbox, if it has a Page to go on with that.
+const mostInAnEvent = 1 << 14
 
 // A Page must have each message before it is freed, and never asks for that.
 type Page interface {
@@ -27,6 +33,8 @@ type Page interface {
 	Take(now time.Duration, entries []mail.Entry) []mail.Entry
 	// Freed follows in the same event, unless the change is refused.
 	Freed(now time.Duration, entries []mail.Entry)
+	// Postponed follows that if some that it could do without are left. It calls [Readers.Review] soon.
+	Postponed(now time.Duration)
 }
 
 // A Forward is a reader that the node runs itself.
@@ -72,20 +80,27 @@ func (r Readers) change(now time.Duration, holders list, c state.Change, spared 
 	if len(entries) > 0 && r.box.HalfOpen() {
 		r.tray.Unjam()
 	}
+	step := len(entries)
 	if len(entries) > 0 && r.needs.Page != nil {
 		entries = r.needs.Page.Take(now, entries)
+		step = min(len(entries), mostInAnEvent)
 	}
-	if err == nil && len(entries) > 0 && r.needs.Look != nil {
-		err = r.needs.Look(now, entries)
+	if err == nil && step > 0 && r.needs.Look != nil {
+		step, err = r.needs.Look(now, entries[:step])
 	}
 	if err != nil {
 		done(err)
 		return
 	}
-	c.Free = entries
+	c.Free = entries[:step]
 	r.commit(now, c, func(answer error) { err = answer; done(answer) })
-	if err == nil && len(entries) > 0 && r.needs.Page != nil { // a refusal comes at once
-		r.needs.Page.Freed(now, entries)
+	if err != nil || step == 0 || r.needs.Page == nil { // a refusal comes at once
+		return
+	}
+	if r.needs.Page.Freed(now, c.Free); step < len(entries) {
+		if r.needs.Page.Postponed(now); r.needs.Unfinished != nil {
+			r.needs.Unfinished()
+		}
 	}
 }
 

@@ -21,12 +21,12 @@ const there = "there"
 
 // readers keeps the mail for the node's client from the start, as for a forward.
 func (p *program) readers(n *node.Node) readers.Readers {
-	look := func(now time.Duration, freeing []mail.Entry) error {
+	look := func(now time.Duration, freeing []mail.Entry) (int, error) {
 		err := p.counterOf(n).Count(n, now, freeing)
 		if err == nil && p.household {
-			p.logbooks(n).Freeing(now, mail.OwnTray, freeing)
+			return p.logbooks(n).Freeing(now, mail.OwnTray, freeing), nil
 		}
-		return err
+		return len(freeing), err
 	}
 	return readers.Of(n).With(readers.Needs{Forwards: []readers.Forward{{Name: readers.Default}}, Page: p.shelf(n).Page(mail.OwnTray), Look: look})
 }
