@@ -21,10 +21,7 @@ func (h host) HealthAsked() {
 		for _, w := range status.Warnings() {
 			report.Warnings = append(report.Warnings, w.Code)
 		}
-		h.d.read(func(now time.Duration) error {
-			h.d.node.TellHealth(now, report)
-			return nil
-		})
+		h.d.event(func(now time.Duration) { h.d.core.TellHealth(now, report) })
 	}()
 }
 

@@ -13,9 +13,9 @@ type HealthTeller interface {
 	HealthAsked()
 }
 
-func (n *Node) startHealth(seed identity.Seed) {
+func (n *Node) startHealth(seed identity.Seed, host LinkHost) {
 	asked := func(now time.Duration) { n.TellHealth(now, health.Report{}) }
-	if teller, ok := n.host.(HealthTeller); ok {
+	if teller, ok := host.(HealthTeller); ok {
 		asked = func(time.Duration) { teller.HealthAsked() }
 	}
 	n.health = health.NewService(&n.self, seed, n.relay, n.directory, asked)

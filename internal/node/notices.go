@@ -82,8 +82,10 @@ func (n *Node) obeyNotices(now time.Duration) {
 		if n.noticeKeeper != nil {
 			n.noticeKeeper.Noticed(notice)
 		}
-		if n.mail != nil && moved {
+		if n.post != nil && moved {
 			n.post.Forget(notice.Name)
+		}
+		if n.mail != nil && moved {
 			n.mail.Noticed(now, notice.Name)
 		}
 	}
