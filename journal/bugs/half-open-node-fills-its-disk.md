@@ -4,8 +4,8 @@
 
 **Causes.** New mail took the room of the past. An old copy made no room once it had a half-open term. A tight disk fetched nothing and said that nothing was coming. And the sieve sorted the list that the log was going through, so a batch was counted and never heard.
 
-**Fix.** [Room is kept back, and made](../half-open-room-and-time.md#room). A tight disk fetches the newest batches, and holds mail behind the others. The sieve sorts a copy.
+**Fix.** [Room is kept back, and made](../half-open-room-and-time.md#room). A tight disk stores the newest batches, and only reads the others. The sieve sorts a copy.
 
-**Tests.** `full_half_open_node_makes_room_for_its_past`, the second and fourth script, `TestSurelyReplacedKeepsTheOrderOfWhatWasFound`, and the plot "a small disk" of the search's floods.
+**Tests.** `full_half_open_node_makes_room_for_its_past`, the second and fourth script, `TestAHalfOpenNodeReadsWhatItsDiskHasNoRoomFor`, `TestSurelyReplacedKeepsTheOrderOfWhatWasFound`, and the plot "a small disk" of the search's floods.
 
-**Cost.** On a disk of 40 MB a half-open node takes 216 photos, where 0.7 took 427. Its inbox and outbox have half of their memory.
+**Cost.** On a disk of 40 MB a half-open node takes 216 photos, where 0.7 took 427. If friends hold over a quarter of its free room, their copies cross the links twice. Its inbox and outbox have half of their memory.

@@ -1,15 +1,13 @@
 package mailbox
 
 import (
-	"harborline.example/voltmesh/internal/mail/annex"
 	"harborline.example/voltmesh/internal/mail/inbox"
 	"harborline.example/voltmesh/internal/mail/maillog"
 )
 
-// hearSurveyed takes a record from before the loss that the disk has no room for. Only the tables need not read one again.
+// hearSurveyed takes a record from before the loss that the disk has no room for. The inbox would have to read it again.
 func (b *Box) hearSurveyed(record maillog.Record) {
-	b.state.HearOld(record)
-	annex.HandOverOld(record, b.state)
+	oldHearers{nil, b.outbox, b.alerts, b.state, b.clocks}.hear(record)
 }
 
 // KnowsItsReaders reports whether the tables name all that may need a tray's mail, be it only among their dormant rows.

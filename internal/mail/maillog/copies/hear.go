@@ -138,7 +138,7 @@ func (g *Guard) hearBatch(now time.Duration, f *friend, m *keeper.Message) {
 		g.close(now, string(f.name)+" holds mail that this node's disk lacks")
 		return
 	}
-	if c := g.catchUp; c.unfit != 0 {
+	if c := g.catchUp; c.onlyReads(f, b) {
 		b.Body = body
 		c.read.Add(b.Run)
 		c.unheard = append(c.unheard, b)

@@ -5,54 +5,76 @@ import (
 	"slices"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
 	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/sorts"
 )
 
-// A half-open node frees nothing, as the past may name a reader that has yet to get its new mail. But that mail can leave no
-// room for the past, if the friends that were away hold more than those in reach did. The catch-up then reads all that they
-// hold without storing it. That shows every reader, so what those have had can be freed. It fetches again once all fits.
+// What a catch-up stores cannot be dropped until the node is whole. So a half-open node on a small disk stores only the newest
+// batches while some friend is away, as that may know the rest to be replaced. And it stores none if they would not all fit.
+// It reads the others all the same. They show which letters are pending, who its people are, and in the end every reader. What
+// those have had of its new mail can then be freed, which makes room.
 
 // A survey is that reading.
 type survey struct {
-	unfit    int64          // the bytes that are lacking, while they do not fit, or 0
-	read     mark.Set       // and not stored
-	unheard  []*batch.Batch // of those, until the log takes them
-	surveyed bool           // all that any friend holds is stored or read
-	unjammed bool
+	surveying bool
+	unfit     int64          // the bytes that are lacking once every friend has answered, if they do not fit, or 0
+	unstored  int64          // and at any time during a survey
+	read      mark.Set       // and not stored
+	unheard   []*batch.Batch // of those, until the log takes them
+	surveyed  bool           // all that any friend holds is stored or read
+	unjammed  bool
 }
 
-// weighRoom reports whether what is lacking would fill the disk of a node that has half-open terms. It follows postpone.
-func (c *catchUp) weighRoom(m moment) (unfit bool) {
+// weighRoom sets unfit, for a node that has half-open terms.
+func (c *catchUp) weighRoom(m moment, waits bool) {
 	before := c.unfit
-	if c.unfit = 0; m.ownsHalf && c.tight && !c.onlyNewest && (before != 0 || c.lacking > m.room) {
-		if lacking := c.weigh(c.roster.friends, c.unwanted()); lacking > 0 && lacking > m.room {
+	if c.unfit = 0; m.ownsHalf && c.tight && !waits && (before != 0 || c.lacking > m.room) {
+		if lacking := c.weigh(c.roster.friends, c.unwanted()); lacking > max(0, m.room) {
 			c.unfit = lacking
 		}
-	}
-	if c.unfit == 0 && slices.ContainsFunc(c.roster.friends, func(f *friend) bool { return len(f.fetching) > 0 }) {
-		c.unfit = before // only readOn ends the requests for what was not stored
 	}
 	if (before == 0) != (c.unfit == 0) {
 		c.reconsider()
 	}
-	return c.unfit != 0
 }
 
-// readOn returns the survey's next requests.
-func (c *catchUp) readOn(m moment) []*request {
-	known, waiting := slices.Clone(c.Found.Marks), 0
+// readOn returns the survey's next requests. One that is no longer wanted ends once those that it has made have.
+func (c *catchUp) readOn(m moment, wanted bool) []*request {
+	if !c.surveying {
+		c.reconsider()
+	}
+	known, waiting := c.unwanted(), m.unwritten
+	if c.unfit != 0 { // only the stored batches could show that the skipped ones are replaced
+		known = slices.Clone(c.Found.Marks)
+	}
 	for _, run := range c.read {
 		known.Add(run)
 	}
 	for _, b := range c.unheard {
 		waiting += len(b.Body)
 	}
+	if !wanted {
+		waiting = window
+	}
+	if m.now >= c.reshareAt {
+		c.unstored = c.weigh(c.roster.friends, c.unwanted())
+	}
 	out := c.plan(m.now, c.roster.friends, known, waiting)
-	c.surveyed = c.surveyed || c.listenUntil == 0 && !slices.ContainsFunc(c.roster.friends, c.awaits)
+	c.surveyed = c.surveyed || c.unfit != 0 && c.listenUntil == 0 && !slices.ContainsFunc(c.roster.friends, c.awaits)
+	if c.surveying = wanted || slices.ContainsFunc(c.roster.friends, func(f *friend) bool { return len(f.fetching) > 0 }); !c.surveying {
+		c.unstored = 0
+		c.reconsider()
+	}
 	return out
+}
+
+// onlyReads reports whether a batch that a friend has sent is not to be stored.
+func (c *catchUp) onlyReads(f *friend, b *batch.Batch) bool {
+	from := c.sources[f]
+	return c.surveying && (c.unfit != 0 || from == nil || !slices.ContainsFunc(from.held[:from.newest], func(h keeper.Holding) bool { return h.Run.Has(b.Mark) }))
 }
 
 // TakeSurveyed returns the batches that the catch-up of a half-open log has read since the last call, and has not stored.
