@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -158,4 +159,29 @@ func TestAFriendThatLacksOnlyTheLastMinuteSparesARestoreItsWait(t *testing.T) {
 	w.RestoreBackup("clinic")
 	w.Start("clinic")
 	w.reads(2*resumption, "m1", "m2")
+}
+
+func TestAFriendThatWasAddedAgainIsFormerOnlyUntilItHasCopiesAndNeverSilent(t *testing.T) {
+	bothWays(t, "before the loss", func(t *testing.T, before bool) {
+		w := twoTowns(t, 1, 1, 10_000)
+		w.become(resumption, "delivered", w.write(0, "m1")...)
+		w.Remove("c1", "clinic")
+		if w.Run(resumption); !before {
+			w.Kill("clinic")
+		}
+		w.lose("c1", w.Remember)
+		if w.Run(resumption); before {
+			w.become(resumption, "delivered", w.write(0, "m2")...)
+			w.Kill("clinic")
+		}
+		w.RestoreBackup("clinic")
+		w.Start("clinic")
+		w.Run(2 * time.Minute)
+		switch closed := w.Node("clinic").Status().Mail.Closed; {
+		case before && closed != nil, !before && closed == nil:
+			t.Errorf("it says %v", closed)
+		case !before && (len(closed.WaitingFor) != 1 || closed.WaitingFor[0].For != 0 || strings.Contains(closed.Error(), "silent")):
+			t.Errorf("it says %v", closed)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 // withItsOnlyKeeperGivenUp has the clinic lose its disk with m1 unread, and give up c2, which alone has a copy.
@@ -93,4 +94,13 @@ func TestAFriendThatWasGivenUpIsHeardIfItIsBackInTimeAndNotAwaitedIfItLeavesAgai
 			}
 		}
 	})
+}
+
+func TestAFriendThatWasGivenUpBringsBackItsMailWhileAnotherIsAway(t *testing.T) {
+	knownissue.Expect(t, "Mail at a friend that was given up waits for the other friends")
+	w := withItsOnlyKeeperGivenUp(t, 1)
+	w.Kill("c1")
+	w.Run(resumption)
+	w.Start("c2")
+	w.reads(resumption, "m1")
 }

@@ -15,6 +15,7 @@ const (
 	LostHistory    Limit = "lost-history"
 	LostPlace      Limit = "a-lost-place"
 	HalfOpen       Limit = "passed-while-half-open"
+	FormerFriends  Limit = "former-friends"
 	OldImage       Limit = "an-old-image"
 	ImageAndFault  Limit = "an-image-and-a-second-fault"
 	UnmeasuredTime Limit = "unmeasured-time"

@@ -39,6 +39,8 @@ type Result struct {
 	Apps     programs.Counts
 	Roles    rolecheck.Counts
 	Problems []Problem // the worst first
+
+	giveUps []scenario.Fault // see giveUpsOfFormerFriends
 }
 
 // Run plays a trial to the end of its faults and beyond, and judges it. If the worst that happened is lateness, it plays
@@ -46,6 +48,11 @@ type Result struct {
 func (t Trial) Run() Result {
 	s := healed(t.Scenario, t.Dead)
 	result, _ := t.play(s, nil)
+	if len(result.Problems) > 0 && len(result.giveUps) > 0 {
+		s = withFaults(s, result.giveUps)
+		result, _ = t.play(s, nil)
+		result.noteLimit(report.FormerFriends)
+	}
 	if len(result.Problems) == 0 || !result.Problems[0].Harm.OnlyLate() {
 		return result
 	}
@@ -99,6 +106,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 		result.found(report.Wrong, "error", err)
 		return result, nil
 	}
+	result.giveUps = giveUpsOfFormerFriends(net, s)
 	for _, e := range result.Report.Examples {
 		result.found(e.Harm, e.Violation, e)
 	}

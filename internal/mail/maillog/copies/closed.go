@@ -60,7 +60,11 @@ func (g *Guard) describe(now time.Duration) *mail.Closed {
 	}
 	for _, f := range g.roster.friends {
 		if g.phase == starting && !f.met && g.mayWitness(f) || g.awaits(f) && !(g.unproven && f.met) && !g.heldUpByDisk(now) {
-			closed.WaitingFor = append(closed.WaitingFor, mail.Silent{Name: f.name, For: now - f.heardAt})
+			awaited := mail.Silent{Name: f.name, For: now - f.heardAt}
+			if g.catchUp != nil && g.catchUp.mayBeOutdated(f) && g.roster.present&f.bit != 0 { // it has nothing more to say
+				awaited.For = 0
+			}
+			closed.WaitingFor = append(closed.WaitingFor, awaited)
 		}
 	}
 	return closed
