@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -160,6 +161,16 @@ func TestMailWaitsWhileARoleHasANodesName(t *testing.T) {
 		if !slices.Contains(idsAt(net, holder), answer.ID) || lettersAtClinics(net) != 3 || net.Node("home").Status().Conflicts != nil {
 			t.Errorf("seed %d: %s lacks the letter, which waits for %v", seed, holder, waitsAtHome(net))
 		}
+	}
+}
+
+func TestAStrangersMailWaitsWhileARoleHasANodesName(t *testing.T) {
+	knownissue.Expect(t, "A stranger's mail for a node can go to a role with its name")
+	net := townOfClinics(t, sim.Options{Seed: 1, Check: true}, 5*ms, 10_000)
+	proclaimRole(t, net, "third", 1, "first")
+	net.Send("home", offer("third", 10))
+	if net.Run(time.Minute); len(net.Inbox("first")) != 0 {
+		t.Error("the role's member has it")
 	}
 }
 

@@ -11,4 +11,5 @@ Ending the role sends it to the node, and revoking the node sends it to the role
 
 **Cost.** None for other mail.
 
-**Left.** A sender that has never been in touch with the node does not meet the conflict, and writes to the role. To look up each role's name would delay every letter to it.
+**Left.** A sender that has never been in touch with the node does not meet the conflict, and writes to the role. `TestAStrangersMailWaitsWhileARoleHasANodesName` is expected to fail.
+Two fixes were only reasoned. To wait for a look-up of the role's name would delay letters to every sound role, most of all in a split network. To spread the conflict needs a new kind of notice, which 0.7 would not pass on.
