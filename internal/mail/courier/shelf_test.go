@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/logtest"
 	"harborline.example/voltmesh/internal/mail/maillog"
@@ -295,6 +296,32 @@ func TestAHalfOpenCourierHeedsAWithdrawalButDoesNotConfirmIt(t *testing.T) {
 		at := slot{from: "a", to: "x"}
 		if shelf := &d.service.shelf; d.Log.HalfOpen() || shelf.keeps(at) || shelf.keeps(at.recall()) != (named != nil) {
 			t.Errorf("with the couriers %v, it holds %v", named, shelf.parcels)
+		}
+	}
+}
+
+func (*depot) Unwrap(identity.Name, []byte) ([]byte, error) { return nil, post.ErrUntrusted }
+
+// Its maker's notice may still be on its way.
+func TestAParcelOfKeysThatAreNotTrustedMayComeAgain(t *testing.T) {
+	d := newDepot(t, mail.Friends)
+	for _, r := range []receiver{&d.service.porch, &d.service.sender} {
+		if got, _ := r.receive(d.Now, &parcel{label: pouchOf("a", logtest.Owner, 1)}); got != notNow {
+			t.Errorf("%T says %d", r, got)
+		}
+	}
+}
+
+// A node whose mail is closed is listed, and answers no offer. It may open at any moment.
+func TestAListedDestinationIsOfferedItsPouchEveryHalfMinute(t *testing.T) {
+	knownissue.Expect(t, "Carried mail can be late after its destination's mail was closed")
+	d := newDepot(t, mail.Friends)
+	d.answers(accepted, "a", pouchOf("a", "x", 1), 100, 1)
+	for offeredAt, start := d.Now, d.Now; d.Now < start+15*time.Minute; {
+		if d.service.giver.SetListed(d.Now, identity.Name("x").ID(), true); len(d.sentTo("x", time.Second)) > 0 {
+			offeredAt = d.Now
+		} else if d.Now > offeredAt+30*time.Second {
+			t.Fatalf("after %s it waits longer", offeredAt-start)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package post
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -47,21 +48,36 @@ func (s *Service) Wrap(to identity.Name, data []byte) []byte {
 	return p.cipher.Seal(front, wrapNonce(s.id, unique), data, []byte(wrapPurpose))
 }
 
+var (
+	// ErrUntrusted says that something is wrapped with keys that this node does not believe. A notice may yet change that.
+	ErrUntrusted = errors.New("its keys are not trusted")
+	errBadSeal   = errors.New("it is not sealed for this node by that name")
+)
+
 // Unwrap opens what that name has wrapped for this node, with keys that are not out. An answer can then be wrapped.
-func (s *Service) Unwrap(from identity.Name, wrapped []byte) (data []byte, ok bool) {
+func (s *Service) Unwrap(from identity.Name, wrapped []byte) (data []byte, _ error) {
 	in := wire.NewReader(wrapped)
 	certificate, unique := identity.ReadCertificate(in), in.Take(16)
-	if in.Err() != nil || certificate.Name != from || !s.self.Trusts(certificate) {
-		return nil, false
+	if in.Err() != nil || certificate.Name != from {
+		return nil, errBadSeal
+	}
+	if !s.self.Trusts(certificate) {
+		return nil, ErrUntrusted
 	}
 	p := s.meet(certificate)
 	if s.refuses(from) {
-		return nil, false
+		return nil, ErrUntrusted
 	}
 	if s.peers.put(p); !s.CanWrap(from) {
-		return nil, false
+		return nil, errBadSeal
 	}
 	data, err := p.cipher.Open(nil, wrapNonce(from.ID(), unique), in.Rest(), []byte(wrapPurpose))
-	p.used = p.used || err == nil
-	return data, err == nil
+	switch {
+	case err != nil && p.Keys != certificate.Keys: // it knows the name by others
+		return nil, ErrUntrusted
+	case err != nil:
+		return nil, errBadSeal
+	}
+	p.used = true
+	return data, nil
 }

@@ -17,7 +17,10 @@ func (d *desk) wrap(to *desk, text string) []byte {
 func TestOnlyTheAddresseeCanUnwrapAndCanThenAnswer(t *testing.T) {
 	home, clinic, courier := newDesk(1, "home"), newDesk(1, "clinic"), newDesk(1, "courier")
 	wrapped := home.wrap(clinic, "need insulin")
-	opens := func(at *desk, from identity.Name, data []byte) bool { _, ok := at.Unwrap(from, data); return ok }
+	opens := func(at *desk, from identity.Name, data []byte) bool {
+		_, err := at.Unwrap(from, data)
+		return err == nil
+	}
 	if clinic.CanWrap("home") || bytes.Contains(wrapped, []byte("insulin")) || bytes.Equal(wrapped, home.wrap(clinic, "need insulin")) {
 		t.Fatal("a key is known too soon, the text is in the clear, or a nonce is used twice")
 	}
