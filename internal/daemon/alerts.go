@@ -20,11 +20,13 @@ const startPatience = 11 * time.Second
 // The methods below are the part of [api.Backend] for alerts.
 
 func (d *daemon) StartAlert(a mail.Alert) (mail.AlertState, error) {
-	return d.onceStarted(func(now time.Duration, done func(mail.AlertState, error)) { d.node.StartAlert(now, a, done) })
+	p := d.line.join(a.Names...)
+	defer p.leave()
+	return d.onceStarted(p, func(now time.Duration, done func(mail.AlertState, error)) { d.node.StartAlert(now, a, done) })
 }
 
 func (d *daemon) CancelAlert(id string) (mail.AlertState, error) {
-	state, err := d.onceStarted(func(now time.Duration, done func(mail.AlertState, error)) { d.node.CancelAlert(now, id, done) })
+	state, err := d.onceStarted(nil, func(now time.Duration, done func(mail.AlertState, error)) { d.node.CancelAlert(now, id, done) })
 	return state, d.orUnimported(err)
 }
 
@@ -44,11 +46,11 @@ func (d *daemon) AlertTraces() (traces []mail.AlertTrace, err error) {
 }
 
 // onceStarted lets a call wait for an ordinary start, as an offer does.
-func (d *daemon) onceStarted(call func(now time.Duration, done func(mail.AlertState, error))) (mail.AlertState, error) {
+func (d *daemon) onceStarted(p *place, call func(now time.Duration, done func(mail.AlertState, error))) (mail.AlertState, error) {
 	over := time.After(startPatience)
-	for {
+	for p.wait(); ; {
 		opened := d.OutcomeGrowth()
-		state, err := await(d, d.ended, call)
+		state, err := await(d, d.ended, handOver(p, call))
 		if closed, is := errors.AsType[*mail.Closed](err); !is || closed.Behind || closed.Cloned {
 			return state, err
 		}

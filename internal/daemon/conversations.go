@@ -112,15 +112,18 @@ func whileLoading[T any](forStart time.Duration, call func() (T, error)) (T, err
 }
 
 func callBook[T any](d book, call func(now time.Duration, b *conversation.Book, done func(T, error))) (T, error) {
-	began := d.clock.Now()
+	return callBookInTurn(d, nil, call)
+}
+
+func callBookInTurn[T any](d book, p *place, call func(now time.Duration, b *conversation.Book, done func(T, error))) (T, error) {
+	start := handOver(p, unlessRevoked(d.daemon, d.clock.Now(), func(now time.Duration, done func(T, error)) {
+		if err := d.withBook(now, func(b *conversation.Book) { call(now, b, done) }); err != nil {
+			done(*new(T), err)
+		}
+	}))
 	return whileLoading(loadPatience, func() (T, error) {
-		return await(d.daemon, d.ended, func(now time.Duration, done func(T, error)) {
-			if (host{d: d.daemon}).RevokedSince(now, began) {
-				done(*new(T), &mail.Closed{Cause: "a token was found to be revoked while the call waited"})
-			} else if err := d.withBook(now, func(b *conversation.Book) { call(now, b, done) }); err != nil {
-				done(*new(T), err)
-			}
-		})
+		p.wait()
+		return await(d.daemon, d.ended, start)
 	})
 }
 
@@ -180,8 +183,9 @@ func (d book) draft(offer mail.Offer) conversation.Draft {
 }
 
 func (d book) Say(offer mail.Offer) (mail.Accepted, error) {
-	draft := d.draft(offer)
-	return callBook(d, func(now time.Duration, b *conversation.Book, done func(mail.Accepted, error)) {
+	draft, p := d.draft(offer), d.line.join(offer.To)
+	defer p.leave()
+	return callBookInTurn(d, p, func(now time.Duration, b *conversation.Book, done func(mail.Accepted, error)) {
 		b.Say(now, draft, done)
 	})
 }
