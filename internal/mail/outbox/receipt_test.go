@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -22,5 +23,18 @@ func TestARefusalFromALaterTermThanTheReceiptMakesNoLetterExpired(t *testing.T) 
 			s.say(letter.Refused, 1)
 			s.outcomes("1 unconfirmed, 1 " + want)
 		}
+	}
+}
+
+func TestACouriersRepeatedReceiptWaitsForItsOutcomeToo(t *testing.T) {
+	s := newScript(t)
+	s.offer(1, 1, time.Hour)
+	s.Own.Stalled = true
+	for range 2 {
+		a := letter.Answer{Last: s.Log.Ticket(s.numbers[1]), Reports: []letter.Report{{Number: s.numbers[1], Verdict: letter.Taken}}}
+		if record, heard := (Hatch{s.o}).Hear(s.Now, "far", &a); heard && (record.None() || s.Log.Reached(maillog.Confirmed, record)) {
+			t.Fatal("it is accepted with no outcome on disk")
+		}
+		s.Wait(time.Second)
 	}
 }
