@@ -85,7 +85,8 @@ func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
 
 	home.do("announce", authority.do("network", "allow", "office", "--none"))
 	office.expectBulletins()
-	office.do("announce", allowed)
+	eventually(t, "the office to save what it has heard", func() bool { _, _, err := office.try("", "announce", allowed); return err != nil })
+	office.refuses("later notice", "announce", allowed)
 	office.refuses("may not send bulletins", "bulletin", "too late")
 }
 

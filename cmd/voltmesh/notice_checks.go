@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
@@ -111,9 +112,20 @@ func checkSpreads(ctx context.Context, n folder.Node, dir string) error {
 	switch held, _ := n.NoticesOutsideData(dir); {
 	case held.ShutsOut(n.Membership.Certificate):
 		return errors.New("the withdrawal is stored, but shuts this node out" + spreadRemedy)
-	case !isLinked(ctx, dir):
+	case !linksSoon(ctx, dir):
 		return errors.New("the withdrawal is in force at this node, but no friend is connected" + spreadRemedy)
 	}
 	note("%s", spreading(dir))
 	return nil
+}
+
+// linksSoon gives a friend that has just been let back in the time to link.
+func linksSoon(ctx context.Context, dir string) bool {
+	const patience, gap = 5 * time.Second, 100 * time.Millisecond
+	for began := time.Now(); !isLinked(ctx, dir); time.Sleep(gap) {
+		if time.Since(began) > patience || !folder.Running(dir) {
+			return false
+		}
+	}
+	return true
 }

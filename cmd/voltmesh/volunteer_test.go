@@ -176,7 +176,7 @@ func TestALeftOutHomeKeepsItsMailIfItsOwnRequestIsReplaced(t *testing.T) {
 	office.start()
 	home.start()
 	office.do("send", "cape-1", "before", "--wait")
-	office.do("announce", authority.do("network", "undelegate", "cape"))
+	office.refuses("no friend is connected", "announce", authority.do("network", "undelegate", "cape"))
 	certificate := authority.do("network", "enroll", "--replace", home.do("init", "cape-1"))
 	home.refuses("give this node's card to the authority", "join", certificate)
 

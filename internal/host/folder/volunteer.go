@@ -61,11 +61,13 @@ func newVolunteerKey(out string) (key identity.VerifyKey, _ error) {
 
 // checkDelegation refuses a set with any name that someone else has given, or can give.
 func (a authority) checkDelegation(set *identity.Notices, d identity.Delegation) error {
-	for _, other := range set.Delegations() {
-		if other.Names.Overlaps(d.Names) { // the key of one who is withdrawn may have given names that no list has
-			return fmt.Errorf("%s overlaps %s, which the volunteer %s has or had: choose other names", d.Names, other.Names, other.Volunteer)
+	for _, other := range inOffice(set) {
+		if other.Names.Overlaps(d.Names) {
+			return fmt.Errorf("%s overlaps %s, which the volunteer %s has: choose other names", d.Names, other.Names, other.Volunteer)
 		}
-		if other.Volunteer == d.Volunteer { // she can be withdrawn again, and that must not hit her successor
+	}
+	for _, other := range set.Delegations() { // one who is withdrawn can be withdrawn again, and that must not hit her successor
+		if other.Volunteer == d.Volunteer {
 			return fmt.Errorf("a volunteer called %s was given %s already: call this one something else", d.Volunteer, other.Names)
 		}
 	}
@@ -78,6 +80,11 @@ func (a authority) checkDelegation(set *identity.Notices, d identity.Delegation)
 	for _, m := range members {
 		if d.Names.Covers(m.Certificate.Name) {
 			return fmt.Errorf("%s overlaps the name %s, which is given already: choose other names", d.Names, m.Certificate.Name)
+		}
+	}
+	for _, other := range set.Delegations() {
+		if d.Names.Covers(identity.Name(other.Names)) { // her key may have given names that no list has
+			return fmt.Errorf("%s has all the names of the withdrawn volunteer %s: choose a beginning that she has not used, such as '%sb-*'", d.Names, other.Volunteer, string(other.Names))
 		}
 	}
 	return err
