@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/lab/history"
@@ -20,7 +21,7 @@ const (
 type leeway struct{ older, younger time.Duration }
 
 // checkAge checks that a read dates its message between the offer and its answer. An age that says "at least" may only be
-// too low, and by any amount only if clocks have hidden some time. An estimate may be out either way, by what clocks and links have hidden.
+// too low, and by any amount only if clocks have hidden time that no friend saw. An estimate may be out either way, by what clocks and links have hidden.
 func (j *judge) checkAge(row int, read history.Read) {
 	m := &j.messages[row]
 	accepted, latest := read.At-read.Age, read.At
@@ -40,8 +41,8 @@ func (j *judge) checkAge(row int, read history.Read) {
 	skew := j.linkSkew(m.offered, read.At)
 	switch {
 	case within(vouched):
-	case read.AgeIs == history.AtLeast && hidden != leeway{} && within(leeway{vouched.older, read.At}),
-		read.AgeIs == history.AtLeast && within(leeway{vouched.older, skew}),
+	case read.AgeIs == history.AtLeast && hidden != vouched && within(leeway{vouched.older, read.At}),
+		read.AgeIs == history.AtLeast && within(leeway{vouched.older, vouched.younger + skew}),
 		read.AgeIs == history.Estimated && within(leeway{hidden.older + skew, hidden.younger + skew}):
 		j.limit(report.UnmeasuredTime)
 	default:
@@ -49,7 +50,7 @@ func (j *judge) checkAge(row int, read history.Read) {
 	}
 }
 
-// ageLeeways returns the error that friends cannot see in the ends' restarts, and all that clocks can have hidden.
+// ageLeeways returns the error that friends cannot see in the ends' restarts, and all that clocks can have hidden from a node that no friend has timed.
 func (j *judge) ageLeeways(r scenario.Row, first, last time.Duration) (vouched, hidden leeway) {
 	for node := range j.lives {
 		l := &j.lives[node]
@@ -62,9 +63,33 @@ func (j *judge) ageLeeways(r scenario.Row, first, last time.Duration) (vouched, 
 		}
 		unseen := ageWithin + (last-first)/vouchedShare
 		vouched = leeway{vouched.older + min(early, unseen), vouched.younger + min(late, unseen)}
+		if j.witnessed(node, first, last, node != r.To) {
+			early, late = min(early, unseen), min(late, unseen)
+		}
 		hidden = leeway{hidden.older + early, hidden.younger + late}
 	}
 	return vouched, hidden
+}
+
+// witnessed reports whether a node kept its disk between two times, and had the same run of some friend in reach in each of
+// its own. A sender must have had it from each start on, since the letter may leave at any time.
+func (j *judge) witnessed(node int, first, last time.Duration, sender bool) bool {
+	l := &j.lives[node]
+	return l.lost(first, last) > last && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		from, until := first-resumeWithin, forever
+		for _, off := range l.off {
+			if off.To < first || off.From > last {
+				continue
+			}
+			if !j.couldCopy(node, e, resumeWithin, from, min(until, off.From)) {
+				return false
+			}
+			if from = off.To; sender {
+				until = min(from, last) + resumeWithin
+			}
+		}
+		return j.prompt(node, e) && j.lives[e.Friend].absent.UpThrough(first-resumeWithin, last) && j.couldCopy(node, e, resumeWithin, from, min(until, max(last, min(from, last)+resumeWithin)))
+	})
 }
 
 // linkSkew is the error that comes of taking each link to be as quick both ways, by its longest delay between two times.

@@ -54,7 +54,23 @@ func (j *judge) toOpenHalf(node int, lost time.Duration) []need {
 		}
 	}
 	again := j.firstLoss(node, lost, func(own loss) bool { return own.To > lost })
-	return []need{between(lost, again), clearOf(l.full), anyOf(friends...)}
+	return []need{between(lost, min(again, j.crowdedAt(node, lost))), clearOf(l.full), anyOf(friends...)}
+}
+
+// crowdedAt is when a small disk may have no room for more mail while its node is half open after a loss. Such a node frees
+// nothing, and keeps back the size of its past and half of the rest. A log may take twice as much as its mail.
+func (j *judge) crowdedAt(node int, lost time.Duration) time.Duration {
+	room := j.s.Nodes[node].DiskBytes
+	if room == 0 {
+		return forever
+	}
+	for _, row := range j.rowsAt()[node] {
+		r := j.s.Traffic[row]
+		if room -= 2 * int64(wireBytes(r.Bytes)); room < 0 {
+			return max(lost, r.At)
+		}
+	}
+	return forever
 }
 
 // between is met from one time until another.
@@ -186,15 +202,17 @@ func (j *judge) abandoned(row int, at time.Duration) bool {
 }
 
 // outrun reports whether, by a time, a row's sender had lost its disk, and had accepted mail for the same name while it was
-// half open and lacked the row.
+// half open, and no friend in reach can have told it of the row.
 func (j *judge) outrun(row int, by time.Duration) bool {
 	m, r := &j.messages[row], j.s.Traffic[row]
 	return slices.ContainsFunc(j.lives[r.From].losses, func(own loss) bool {
 		spell := j.halfOpenSpell(r.From, own)
-		return m.offered <= own.lacksUntil() && !j.inHand(row, own, by) && slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
+		return m.offered <= own.lacksUntil() && slices.ContainsFunc(j.rowsFrom()[r.From], func(other int) bool {
 			o := &j.messages[other]
 			blind := o.unsure && max(spell.From, o.offered) < min(spell.To, o.answered)
-			return other != row && j.s.Traffic[other].To == r.To && o.offered <= by && (o.partial > max(own.To, m.offered) || blind)
+			left := min(by, o.arrived)
+			return other != row && j.s.Traffic[other].To == r.To && o.offered <= by && (o.partial > max(own.To, m.offered) || blind) &&
+				!j.inHand(row, own, left) && !j.toldAFriend(row, own, left)
 		})
 	})
 }

@@ -109,13 +109,28 @@ func TestOnlyAFailedLetterIsAbandoned(t *testing.T) {
 	}
 }
 
-func TestOldMailMayFailOnlyIfHalfOpenMailHasPassedIt(t *testing.T) {
-	for to, want := range [][]string{nil, {"late_resume"}} {
-		r := drowned(t, 120)
-		r.outage(scenario.Cut, 0, 40, 70)
-		r.send(50, 2, 0).deadline(200).state(250, history.Expired)
-		r.send(100, 2, to).halfOpen().deliver(101)
-		r.expect(t, want...)
+// Node 2 has the friends 1 and 3, and its old letter waits for node 0 from 50 s.
+func TestOldMailMayFailOnlyIfHalfOpenMailHasPassedItUnbeknownToFriends(t *testing.T) {
+	for name, c := range map[string]struct {
+		offFrom, offUntil float64 // friend 1
+		newTo             int
+		want              []string
+	}{
+		"the friends take turns":               {40, 61, 0, nil},
+		"the new mail is to another name":      {40, 61, 1, []string{"late_resume"}},
+		"the friend was off before the letter": {5, 10, 0, []string{"late_resume"}},
+		"the friend left after the letter":     {55, 61, 0, []string{"late_resume"}},
+		"the friend came back too late":        {55, 90, 0, nil},
+		"the friend left after the new mail":   {105, 110, 0, []string{"late_resume"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := drowned(t, 120)
+			r.outage(scenario.Cut, 0, 40, 70)
+			r.outage(scenario.Kill, 1, c.offFrom, c.offUntil)
+			r.send(50, 2, 0).deadline(200).state(250, history.Expired)
+			r.send(100, 2, c.newTo).halfOpen().deliver(101)
+			r.expect(t, c.want...)
+		})
 	}
 }
 
@@ -146,5 +161,34 @@ func TestNothingIsExcusedThatARecordInHandWouldAvoid(t *testing.T) {
 			r.h.Offers[0].Copies = 3
 			r.expect(t, c.want...)
 		})
+	}
+}
+
+func TestARepeatGetsItsOutcomeAnewOnlyOnceThatIsForgotten(t *testing.T) {
+	again := func(r run, disk int64, later int, repeated bool) {
+		r.s.Nodes[0].DiskSize = disk
+		l := r.send(1, 0, 2).deliver(2)
+		for range later {
+			r.send(3, 0, 2).sized(0).deliver(4)
+		}
+		if l.state(50, history.Delivered); repeated {
+			l.call(50, history.Repeat, history.Accepted, l.id())
+		}
+	}
+	runCases(t, map[string]func(run){
+		"ok: it is forgotten":            func(r run) { again(r, 640_000, 1000, true) },
+		"false_status: it is remembered": func(r run) { again(r, 640_000, 999, true) },
+		"false_status: a larger disk":    func(r run) { again(r, 1<<20, 1000, true) },
+		"false_status: no repeat":        func(r run) { again(r, 640_000, 1000, false) },
+	})
+}
+
+func TestAHalfOpenNodeOwesNewMailUntilItsSmallDiskIsCrowded(t *testing.T) {
+	for disk, want := range map[int64][]string{100_000: nil, 200_000: {"late_resume"}} {
+		r := drowned(t, 300)
+		r.s.Nodes[2].DiskBytes = disk
+		r.send(10, 1, 2).sized(60_000).deliver(20)
+		r.send(100, 0, 2).deadline(900).deliver(311)
+		r.expect(t, want...)
 	}
 }

@@ -26,6 +26,18 @@ func (j *judge) inHand(row int, own loss, until time.Duration) bool {
 	return len(l.losses) == 1 && !own.image && m.copies > keepers && m.answered < own.killed && unsure < keepers
 }
 
+// toldAFriend reports whether some friend was in reach, with room, while a row waited at its sender, and again from the start after
+// a loss until a time. That friend either had a note of the row or could have been given one, so no limit lets later mail pass.
+func (j *judge) toldAFriend(row int, own loss, until time.Duration) bool {
+	m, node := &j.messages[row], j.s.Traffic[row].From
+	off := j.lives[node].off.Next(own.killed - 1)
+	return !own.image && m.answer == history.Accepted && m.answered < own.killed && slices.ContainsFunc(j.edges[node], func(e scenario.Edge) bool {
+		friend := &j.lives[e.Friend]
+		return j.prompt(node, e) && friend.lost(dawn, until) > until && j.couldCopy(node, e, resumeWithin, m.answered-resumeWithin, off.From-1) &&
+			j.timeline.Links[e.Link].Union(friend.full).UpThrough(off.To+resumeSlack, until)
+	})
+}
+
 // resumeSlack keeps the moment of a start out of a span that follows it.
 const resumeSlack = time.Millisecond
 

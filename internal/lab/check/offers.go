@@ -28,6 +28,7 @@ type message struct {
 	readBy   uint8 // a bit for each reader
 	answer   history.Answer
 	state    history.State
+	warned   bool // its sender's client had been told of a lost place before it got that state
 	wavered  bool // it has been unconfirmed
 	disowned bool // its sender has said that it has no record of it, after the last copy was erased
 	recorded bool

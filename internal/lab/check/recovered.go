@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/scenario"
 )
 
@@ -26,6 +27,25 @@ func (j *judge) takeWarning(node int, at time.Duration) {
 func (j *judge) readBeforeADoubt(row int, reader uint, by time.Duration) bool {
 	m, to := &j.messages[row], j.s.Traffic[row].To
 	return m.readBy&(1<<reader) != 0 && j.firstLoss(to, m.arrived, func(own loss) bool { return j.inDoubt(to, own) }) <= by
+}
+
+// cursorNames is how many messages from before a catch-up a cursor can name.
+const cursorNames = 32
+
+// passedSince counts the other messages from before a loss that a reader has had since it first had a row.
+func (j *judge) passedSince(row int, again history.Read) int {
+	losses, passed, since := j.lives[again.Node].losses, map[int]bool{}, false
+	for _, read := range j.h.Reads {
+		other, known := j.rowOf[sentID{read.From, read.ID}]
+		if !known || read.Node != again.Node || read.Reader != again.Reader || read.At > again.At {
+			continue
+		}
+		older := func(own loss) bool { return j.messages[other].offered <= own.caughtUp && own.To <= read.At }
+		if since = since || other == row; since && other != row && slices.ContainsFunc(losses, older) {
+			passed[other] = true
+		}
+	}
+	return len(passed)
 }
 
 // explainsMark reports whether, by a time, faults can have kept a row from being both listed and in order.

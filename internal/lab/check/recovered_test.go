@@ -90,3 +90,47 @@ func TestAMarkOnALetterThatItsReaderHasHadNeedsALossWithDoubt(t *testing.T) {
 		"duplicated: it excuses no repeat":  func(r run) { r.wipe(1, 2); again(r) },
 	})
 }
+
+func TestAWarningExcusesADoubleOnlyPastAFullCursor(t *testing.T) {
+	warned := func(r *history.Read) { r.Warned = true }
+	again := func(r run, passed int, changes ...func(*history.Read)) {
+		first := r.send(1, 0, 2).deliver(8)
+		for range passed {
+			r.send(1, 0, 2).deliver(9)
+		}
+		first.read(100, changes...)
+	}
+	diskReturns := func(r run) { r.wipe(1, 2); r.putBack(2, 2) }
+	runCases(t, map[string]func(run){
+		"ok: all that the limit takes":    func(r run) { diskReturns(r); again(r, cursorNames, recovered, warned) },
+		"duplicated: the cursor has room": func(r run) { diskReturns(r); again(r, cursorNames-1, recovered, warned) },
+		"duplicated: it has no mark":      func(r run) { diskReturns(r); again(r, cursorNames, warned) },
+		"duplicated: nothing turned up": func(r run) {
+			r.wipe(1, 2)
+			r.loseDisk(scenario.Wipe, 1, 10)
+			r.loseDisk(scenario.Wipe, 2, 10)
+			again(r, cursorNames, recovered, warned)
+		},
+	})
+}
+
+func TestAnOutcomeMayComeAgainOnlyAfterAWarningAndALossWithDoubt(t *testing.T) {
+	twice := func(r run, second history.State, warned ...bool) {
+		r.send(1, 0, 2).deliver(2).state(100, second)
+		r.h.Outcomes[0].Warned, r.h.Outcomes[1].Warned = warned[0], warned[1]
+	}
+	doubt := func(r run) { r.wipe(0); r.s.Faults[len(r.s.Faults)-1].Backup = true }
+	runCases(t, map[string]func(run){
+		"ok: it was warned":             func(r run) { doubt(r); twice(r, history.Delivered, false, true) },
+		"false_status: no warning":      func(r run) { doubt(r); twice(r, history.Delivered, false, false) },
+		"false_status: another outcome": func(r run) { doubt(r); twice(r, history.Unknown, false, true) },
+		"false_status: no doubt":        func(r run) { r.wipe(0); twice(r, history.Delivered, false, true) },
+		"false_status: an earlier warning": func(r run) {
+			doubt(r)
+			r.loseDisk(scenario.Wipe, 0, 90)
+			r.s.Faults[len(r.s.Faults)-1].Backup = true
+			r.send(50, 0, 2).deliver(51).state(150, history.Delivered)
+			r.h.Outcomes[0].Warned, r.h.Outcomes[1].Warned = true, true
+		},
+	})
+}

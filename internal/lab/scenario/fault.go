@@ -83,6 +83,7 @@ type Detail struct {
 	Backup   bool          // Wipe: the node knows that its settings have come from a backup
 	PowerCut bool          // Kill: what was not synced is sure to be lost
 	Hangs    bool          // FailDisk: writes do not fail, but end only when it is mended
+	Unseen   bool          // FailDisk: it still shows room, so only a failed sync tells
 	Share    float64       // Damage: of the records
 	Step     time.Duration // StepClock
 	Air      Air           // Disturb

@@ -9,9 +9,13 @@ import (
 // appsTrial is the trial of another aim, with programs that call each node's applications.
 func appsTrial(seed uint64) Trial {
 	d := newDice(wire.Mix(seed + 1))
-	t := aimedTrial(seed, draw.OneOf(d, AtMail, AtMail, AtHistory, AtHistory, AtDisks, AtFriends))
+	aim := draw.OneOf(d, AtMail, AtMail, AtHistory, AtHistory, AtDisks, AtFriends)
+	if seed >= firstHarshSeed && d.Chance(0.5) {
+		aim = AtFlood
+	}
+	t := aimedTrial(seed, aim)
 	t.Plots, t.Aim = append(t.Plots, "as "+t.Aim.String()), AtApps
-	t.Apps, t.Clients = true, d.clientsOfApps()
+	t.Apps, t.Shelter, t.Clients = true, nil, d.clientsOfApps()
 	return t
 }
 

@@ -20,11 +20,17 @@ import (
 func officeTrial(seed uint64) Trial {
 	t := aimedTrial(seed, draw.OneOf(newDice(wire.Mix(seed+2)), AtNetwork, AtNetwork, AtMail, AtHistory, AtDisks))
 	t.Plots, t.Aim = append(t.Plots, "as "+t.Aim.String()), AtOffice
+	if t.Namesake = seed >= firstHarshSeed && seed%2 == 0; t.Namesake {
+		t.Plots = append(t.Plots, "a namesake")
+	}
 	return t
 }
 
 // volunteers have the sets of which the first is withdrawn after the run, without one home, and the others during it, with all.
 var volunteers = []identity.Prefix{"n1", "n0", "n2", "n3"}
+
+// calm is ample for word to spread once faults have ended.
+const calm = 2 * time.Minute
 
 // An office is what a run of AtOffice has besides its scenario.
 type office struct {
@@ -80,7 +86,6 @@ func (o *office) judgeReports(p health.Progress) {
 
 // finish follows a run whose faults have all ended. Every name must then answer, and a home that is shut out must get no mail through.
 func (o *office) finish() {
-	const calm = 2 * time.Minute
 	if len(o.Dead) > 0 {
 		return
 	}
@@ -95,6 +100,9 @@ func (o *office) finish() {
 		o.found(report.Wrong, "health", fmt.Sprintf("after the faults, %s calls %s %s", o.name(), missing[0].Name, missing[0].State))
 	}
 
+	if o.Namesake && o.enrolNamesake() {
+		return
+	}
 	homes := slices.DeleteFunc(net.Names(), func(name identity.Name) bool { return !volunteers[0].Covers(name) || name == o.name() })
 	if len(homes) == 0 {
 		return

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/check"
+	"harborline.example/voltmesh/internal/lab/guests"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/programs"
 	"harborline.example/voltmesh/internal/lab/report"
@@ -87,6 +88,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	options := sim.Options{Seed: t.Seed, Workers: 1, Repeats: true, CountCopies: true, Check: true, Clients: t.Clients, Unasked: t.Unasked, Groups: t.Groups, Patience: patience, Log: log}
 	apps := programs.Set{Scenario: s, Seed: t.Seed, Log: log}
 	callers := rolecheck.Set{Scenario: s, Members: t.Members, Changes: t.Changes, Seed: t.Seed, Log: log}
+	shelter := guests.Set{Scenario: s, Cast: t.Shelter, Seed: t.Seed, Log: log}
 	watch := office{Result: &result, dice: newDice(t.Seed + 1)}
 	switch { // a node runs one program
 	case t.Aim == AtOffice:
@@ -95,6 +97,8 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 		options.Programs = callers.Start
 	case t.Apps:
 		options.Programs = apps.Start
+	case t.Shelter != nil:
+		options.Programs = shelter.Start
 	}
 	net, err := sim.FromScenario(s, options)
 	if callers.Net, watch.net = net, net; err == nil {
@@ -114,6 +118,9 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 	findings, result.Apps = apps.Judge(net, h)
 	if t.Aim == AtRoles {
 		findings, result.Roles = callers.Judge()
+	}
+	if t.Aim == AtFlood && t.Shelter != nil {
+		findings, result.Apps = shelter.Judge(net, h)
 	}
 	for _, f := range findings {
 		result.found(f.Harm, f.Kind, f.What)

@@ -44,7 +44,7 @@ func (r Result) plan() *story {
 	}
 	for i, row := range s.Traffic {
 		s.say(row.At, "row %d: %s to %s, %d bytes, deadline %s%s%s%s", i, s.name(row.From), s.name(row.To), row.Bytes, row.Deadline,
-			only(row.Alert != 0, fmt.Sprint(", in alert ", row.Alert))+only(row.Urgent, ", urgent"),
+			only(row.Alert != 0, fmt.Sprint(", in alert ", row.Alert))+only(row.Urgent, ", urgent")+only(row.Couriers, ", with couriers")+only(row.Insists, ", insisted on"),
 			only(row.CancelAfter > 0, ", cancelled after "+row.CancelAfter.String()), only(row.RepeatAfter > 0, ", repeated after "+row.RepeatAfter.String()))
 	}
 	return s
@@ -95,7 +95,7 @@ func (s *story) String() string {
 }
 
 func details(f scenario.Fault) string {
-	return only(f.PowerCut, " by a power cut") + only(f.Backup, ", and restore a backup") + only(f.Step != 0, " by "+f.Step.String()) +
+	return only(f.PowerCut, " by a power cut") + only(f.Backup, ", and restore a backup") + only(f.Hangs, ", which hangs") + only(f.Unseen, ", unseen") + only(f.Step != 0, " by "+f.Step.String()) +
 		only(f.Share != 0, fmt.Sprintf(", %g of the records", f.Share)) +
 		only(f.Way == scenario.FromA, " forth") + only(f.Way == scenario.FromB, " back") +
 		only(f.Action == scenario.Disturb, fmt.Sprintf(" %+v", f.Air))

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborline.example/voltmesh/internal/lab/draw"
+	"harborline.example/voltmesh/internal/lab/guests"
 	"harborline.example/voltmesh/internal/lab/scenario"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -56,17 +57,19 @@ func (a *Aim) UnmarshalText(text []byte) error {
 
 // A Trial is all that a seed stands for.
 type Trial struct {
-	Seed    uint64
-	Aim     Aim
-	Shape   string
-	Plots   []string
-	Dead    []int // nodes that are never started again
-	Members []int // of the role, if they are not drawn as it runs
-	Changes int   // of that role; see rolecheck.Set
-	Clients scenario.Clients
-	Unasked bool // every node has ask_first = false
-	Apps    bool // programs call each node's applications
-	Groups  int  // see sim.Options
+	Seed     uint64
+	Aim      Aim
+	Shape    string
+	Plots    []string
+	Dead     []int        // nodes that are never started again
+	Members  []int        // of the role, if they are not drawn as it runs
+	Changes  int          // of that role; see rolecheck.Set
+	Shelter  *guests.Cast // who has guests, and who writes to them; or nil
+	Clients  scenario.Clients
+	Unasked  bool // every node has ask_first = false
+	Apps     bool // programs call each node's applications
+	Namesake bool // after the run, a node is enrolled under the name of another
+	Groups   int  // see sim.Options
 	*scenario.Scenario
 }
 
@@ -75,6 +78,9 @@ func NewTrial(seed uint64, aim Aim) Trial {
 	t := aimedTrial(seed, aim)
 	if seed >= firstGroupedSeed && seed%3 == 0 {
 		t.Groups = 8
+	}
+	if seed >= firstHarshSeed {
+		t.harshen(newDice(wire.Mix(seed + 3)))
 	}
 	return t
 }

@@ -49,6 +49,7 @@ func (n *Network) strikeNode(s *station, f scenario.Fault) {
 	case scenario.FailDisk, scenario.MendDisk:
 		n.SetDiskFailing(s.name, f.Action == scenario.FailDisk && !f.Hangs)
 		n.SetDiskHung(s.name, f.Hangs)
+		s.failsUnseen = f.Unseen
 	case scenario.GiveUp:
 		if err := n.GiveUp(s.name, n.stations[n.scenario.Links[f.Link].Other(s.index)].name); err != nil {
 			s.Say("it refuses the give-up: " + err.Error())

@@ -232,6 +232,7 @@ func follow[T any](c *client, at *place, page func(time.Duration, string, int) (
 		entries, next, err := page(c.station.clock(), at.cursor, pageSize)
 		if lost, ok := errors.AsType[*mail.LostPlace](err); ok {
 			*at = place{lost.Cursor, true}
+			c.station.Say("its client is told that a cursor has lost its place")
 			entries, next, err = page(c.station.clock(), at.cursor, pageSize) // a second refusal counts as an error
 		}
 		if err != nil {

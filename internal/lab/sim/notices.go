@@ -31,7 +31,7 @@ func (n *Network) Replace(name identity.Name) identity.Notice {
 	return s.ownNotice
 }
 
-// EnrolAgain has a copy of the authority give one node the name of another, before the network first runs.
+// EnrolAgain has a copy of the authority give one node the name of another, while neither it nor any of its friends runs.
 // The lab goes on calling it by its own.
 func (n *Network) EnrolAgain(station, name identity.Name) {
 	s := n.station(station)

@@ -63,10 +63,11 @@ func (j *judge) abandoned(f *fate, at record.Time) bool {
 	})
 }
 
-// outrun reports whether a letter's sender lost its disk, and then accepted mail for the same name while it was half open.
+// outrun reports whether a letter's sender lost its disk, and then accepted mail for the same name while it was half open,
+// and no friend in reach can have told it of the letter.
 func (j *judge) outrun(f *fate) bool {
 	l, lost := j.lost(f.From, f.taken, never)
-	return lost && !j.inHand(f, l) && slices.ContainsFunc(j.fates, func(o fate) bool {
+	return lost && !j.inHand(f, l) && !j.toldAFriend(f, l) && slices.ContainsFunc(j.fates, func(o fate) bool {
 		return o.From == f.From && o.To == f.To && o.index != f.index && slices.ContainsFunc(o.Calls, func(c record.Call) bool {
 			return c.Begun > l.to && c.Status == http.StatusAccepted && c.Partial
 		})
@@ -81,6 +82,15 @@ func (j *judge) inHand(f *fate, l loss) bool {
 		return !slices.Contains(after, friend) || len(j.losses[friend]) > 0 || !j.nodes[friend].upThrough(f.taken, l.opens)
 	})
 	return len(j.losses[f.From]) == 1 && !l.image && f.accepted != nil && f.accepted.Copies > 2 && len(sure) >= len(j.friends[f.From])-1
+}
+
+// toldAFriend reports whether some friend was in reach as a letter was accepted, and again while its sender was half open after
+// a loss. That friend either had a note of the letter or could have been given one, so no limit lets later mail pass.
+func (j *judge) toldAFriend(f *fate, l loss) bool {
+	after := j.inReach(f.From, l.start+resumeWithin, max(l.opens, l.start+resumeWithin))
+	return !l.image && f.accepted != nil && f.accepted.Done < j.killed(f.From, l) && slices.ContainsFunc(j.inReach(f.From, f.taken, f.accepted.Done), func(friend string) bool {
+		return slices.Contains(after, friend) && len(j.losses[friend]) == 0 && j.nodes[friend].upThrough(l.start, l.opens)
+	})
 }
 
 // endFollowed reports whether a letter was settled before a loss, and each friend with its record has that of its end too.

@@ -73,8 +73,9 @@ func TestWhatARepeatAtAHalfOpenSenderExcuses(t *testing.T) {
 		"the opposite outcome":              {func(_ script, l letter) { warned(repeated(l.deliver(2)).state(31, "expired")) }, statesGoForward, false},
 		"pending again":                     {func(_ script, l letter) { repeated(l.deliver(2)).query(31, 200, "pending") }, sentAgrees, false},
 		"pending once the node is whole":    {func(_ script, l letter) { repeated(l.deliver(2)).query(190, 200, "pending") }, sentAgrees, false},
-		"the place of the repeat":           {func(s script, l letter) { outrun(s, 25); repeated(l).deliver(31) }, inOrder, true},
-		"a place after that":                {func(s script, l letter) { outrun(s, 35); repeated(l).deliver(37) }, inOrder, false},
+		"beside a friend that stayed on":    {func(s script, l letter) { outrun(s, 25); repeated(l).deliver(31) }, inOrder, false},
+		"the place of the repeat":           {func(s script, l letter) { s.cut("a", "b", 0, 10); outrun(s, 25); repeated(l).deliver(31) }, inOrder, true},
+		"a place after that":                {func(s script, l letter) { s.cut("a", "b", 0, 10); outrun(s, 35); repeated(l).deliver(37) }, inOrder, false},
 	} {
 		s := newScript()
 		drownedSender(s)
@@ -83,6 +84,22 @@ func TestWhatARepeatAtAHalfOpenSenderExcuses(t *testing.T) {
 		broken := slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Check == c.check })
 		if broken == c.excused || c.excused && !strings.Contains(r.Verdict(1), string(halfOpen)) {
 			t.Errorf("%s:\n%s", name, r.Verdict(9))
+		}
+	}
+}
+
+func TestNewMailMayPassOnlyALetterThatNoFriendInReachCanKnowOf(t *testing.T) {
+	for takesTurns, want := range map[bool]int{true: 0, false: 1} {
+		s := drownedSender(newScript())
+		if takesTurns {
+			s.cut("a", "b", 0, 10)
+		}
+		s.send(1, 999)
+		later := s.send(25, 999)
+		later.first().Partial = true
+		later.deliver(26)
+		if r := Judge(s.Network); len(r.Findings) != want {
+			t.Errorf("if friends take turns is %v:\n%s", takesTurns, r.Verdict(9))
 		}
 	}
 }

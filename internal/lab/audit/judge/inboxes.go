@@ -35,7 +35,8 @@ func (j *judge) checkReads() {
 		if first := f.reads[r.Reader]; first == nil {
 			f.reads[r.Reader] = &j.Reads[i]
 		} else if j.Clients[r.Node] != record.Bare && !j.forgottenAtAllEnds(f, r.At) {
-			j.foundIn(f, r.At, limitIf(r.Warned && r.Recovered && j.turnedUp(f, r.At)), readOnce, "%s was read at %s and at %s", f, at(first.At), at(r.At))
+			lostPlace := r.Warned && r.Recovered && j.turnedUp(f, r.At) && j.passedBetween(*first, r) >= cursorNames
+			j.foundIn(f, r.At, limitIf(lostPlace), readOnce, "%s was read at %s and at %s", f, at(first.At), at(r.At))
 		}
 	}
 	for i := range j.fates {

@@ -31,3 +31,21 @@ func (j *judge) turnedUp(f *fate, by record.Time) bool {
 	return lost && l.to <= by && (forgot || f.From == f.To && j.senderErased(f) <= by) &&
 		(returns(f.To) || slices.ContainsFunc(j.friends[f.To], returns))
 }
+
+// cursorNames is how many letters from before a catch-up a cursor can name.
+const cursorNames = 32
+
+// passedBetween counts the other letters from before a loss that a reader had between two of its reads.
+func (j *judge) passedBetween(first, again record.Read) int {
+	passed := map[*fate]bool{}
+	for _, r := range j.Reads {
+		f := j.byDigest[r.Digest]
+		if f == nil || r.Node != first.Node || r.Reader != first.Reader || r.Digest == first.Digest || r.At < first.At || r.At > again.At {
+			continue
+		}
+		if slices.ContainsFunc(j.losses[r.Node], func(l loss) bool { return f.taken <= l.opens && l.to <= r.At }) {
+			passed[f] = true
+		}
+	}
+	return len(passed)
+}

@@ -18,3 +18,22 @@ func TestOnlyAMarkAndACopyThatComesBackExcuseTheOrderAfterLostDisks(t *testing.T
 		}
 	}
 }
+
+func TestAWarningExcusesADoubleOnlyPastAFullCursor(t *testing.T) {
+	for passed, excused := range map[int]bool{cursorNames - 1: false, cursorNames: true} {
+		s := newScript()
+		s.fault(1.5, "snapshot", "d", "")
+		s.restart("c", 2, "wipe")
+		s.restart("d", 2, "wipe")
+		s.restart("d", 5.5, "rollback")
+		first := s.send(1, 9).deliver(4)
+		for range passed {
+			s.send(1, 9).deliver(5)
+		}
+		again := &first.read(7).Reads[len(s.Reads)-1]
+		again.Recovered, again.Warned = true, true
+		if found := Judge(s.Network).Findings; (len(found) == 0) != excused {
+			t.Errorf("past %d letters the judge finds %v", passed, found)
+		}
+	}
+}
