@@ -68,6 +68,7 @@ func (s *settlement) finish(now time.Duration, m *message, verdict letter.Verdic
 	}
 	// A replayed letter that is unknown may have been abandoned, and the track that said so may not have been stored.
 	if verdict == letter.Taken || m.left && (plain(verdict) == abandoned || verdict == letter.Unknown && o.history.replayed(m)) {
+		m.to.deal()
 		m.to.track.mayHaveArrived(m.number)
 	}
 	o.herald.end(now, m)

@@ -25,7 +25,7 @@ type Imported struct {
 // One that may have left names the first era, which a destination is in only if it has lost nothing since its upgrade.
 func Import(now time.Duration, log *maillog.Log, l Imported) {
 	clock := log.Clock(now)
-	m := &message{tag: l.Tag, to: &destination{name: l.To}}
+	m := &message{tag: l.Tag, to: newDestination(l.To)}
 	m.unsettled = &unsettled{accepted: max(0, clock-l.Age), urgent: l.Urgent, bound: !l.NeverLeft}
 	m.due = max(m.accepted, clock+l.Deadline-l.Age)
 	if l.Cancelled {

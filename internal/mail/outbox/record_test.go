@@ -17,7 +17,7 @@ import (
 func FuzzRecord(f *testing.F) {
 	number := mark.Mark{Place: 7, Boot: 3}
 	m := &message{
-		number: number, tag: letter.Tag{1}, to: &destination{name: "b", era: 2, last: mark.Ticket{Mark: number, MAC: 9}},
+		number: number, tag: letter.Tag{1}, to: &destination{name: "b", dealings: &dealings{era: 2, last: mark.Ticket{Mark: number, MAC: 9}}},
 		verdict: letter.Taken, unsettled: &unsettled{accepted: time.Second, due: time.Hour, bound: true, era: 2},
 	}
 	for _, data := range [][]byte{m.encodeLetter([]byte("body")), m.encodeFinal(notNeeded), encodeNote(kindLapse, number), encodeNote(kindStop, number), append(encodeNote(kindStanding, number), 2), m.era.Append(encodeNote(kindEra, number))} {

@@ -124,7 +124,7 @@ func (t *trimmer) carryFinal(record maillog.Record, number mark.Mark, rest []byt
 		return t.brief
 	case rest == nil: // a fork has given a brief an alias
 		m := l.letter(i)
-		m.to = &destination{name: m.to.name}
+		m.to = newDestination(m.to.name)
 		rest = m.encodeFinal(named)[len(encodeNote(kindFinal, number)):]
 	}
 	if number == record.Mark {
