@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/access/register"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/mailbox"
@@ -57,6 +60,38 @@ func TestGuestsAreRefusedBeforeThoseWhoLeftFillTheMemory(t *testing.T) {
 	if tables, _ := w.Node("clinic").State(w.Now()); tables.Memory() > memory/2 {
 		t.Errorf("the tables take %d bytes", tables.Memory())
 	}
+}
+
+func TestAListOfPeopleCostsNothingForThoseWhoLeft(t *testing.T) {
+	net := settled(t, 1, cable("clinic", "c1", ms, 100_000))
+	net.Do("clinic", func(n *node.Node, now time.Duration) {
+		for i := range 500 {
+			guest := mail.Person{Name: fmt.Sprint("guest", i), Tray: nextBed.Tray + mail.Tray(i)}
+			n.People().Add(now, guest, func(error) {})
+			n.People().Remove(now, guest, func(error) {})
+		}
+		if allocations := testing.AllocsPerRun(3, func() { n.People().All(now); n.People().Authors(now) }); allocations > 100 {
+			t.Errorf("it takes %.0f allocations", allocations)
+		}
+	})
+}
+
+func TestRevocationsStayWithinTheMemory(t *testing.T) {
+	knownissue.Expect(t, "Tens of thousands of used links or revoked tokens can outgrow a small router")
+	const memory = 256 << 10
+	net, passes := settledWith(t, sim.Options{Seed: 1, Memory: memory}, cable("clinic", "c1", ms, 100_000)), register.New()
+	net.Do("clinic", func(n *node.Node, now time.Duration) {
+		tables, _ := n.State(now)
+		for i := range 2000 {
+			passes.Revoke(access.DigestOf(fmt.Sprint(i)).Pass())
+			passes.Learn(tables, now, time.Time{})
+			change, _ := passes.Unlogged()
+			n.Commit(now, change, func(error) {})
+		}
+		if tables.Memory() > memory {
+			t.Errorf("the tables take %d bytes", tables.Memory())
+		}
+	})
 }
 
 func TestNamesThatNeverAnswerAreBoundedAndKeepOutNoNodeThatIsOn(t *testing.T) {
