@@ -115,7 +115,7 @@ Without the call, 14 of 120 such seeds had a double. They also showed that a let
 
 A quarter of the seeds now change or end the role up to eight times, while its members are off, full or hung in turns. Each program looks at its outbox and its node's role every second, which bounds when a letter left and by which notice.
 On bf5794b4, 150 seeds from 8,200,000 had 17 with a letter at a dismissed member, 3 with letters swallowed by a spoilt disk, and 10 with a passed letter that had a clear member.
-The narrower judge then found a fault in my own rule (seed 8300219): a later letter ruled a member out as it was handed, though it was taken back and never left.
+The narrower judge then found two faults in my own rule. A later letter ruled a member out as it was handed, though it was taken back and never left (seed 8300219). And a letter that had no clear member was given up, though the role got one later (8304614).
 
 ## Dividing the outbox
 

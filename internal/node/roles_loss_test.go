@@ -116,6 +116,17 @@ func TestAPassedLetterGoesToAMemberThatHasNothingLater(t *testing.T) {
 	}
 }
 
+func TestALetterThatIsPassedEverywhereGoesToANewMember(t *testing.T) {
+	net, ids := passedLetter(t, 0, 3, nurses...)
+	appoint(t, net, 2, identity.Role{Members: nurses[:2], Former: nurses[2:]})
+	net.Start("third")
+	net.Run(2 * time.Minute)
+	appoint(t, net, 3, identity.Role{Members: nurses})
+	if net.Run(30 * time.Second); !slices.Equal(idsAt(net, "third"), ids) || lettersAtClinics(net) != 5 {
+		t.Errorf("the new member has %d letters, and the others wait for %v", len(net.Inbox("third")), waitsAtHome(net))
+	}
+}
+
 func TestALaterLetterThatIsTakenBackLeavesItsMemberClear(t *testing.T) {
 	net, ids := lettersInDoubt(t, 0, 1)
 	appoint(t, net, 2, identity.Role{Members: nurses[:1], Former: nurses[1:]})

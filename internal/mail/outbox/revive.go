@@ -21,6 +21,9 @@ type revival struct {
 	asked   int                             // so many of the first are settled or barred
 	passed  map[identity.Name]mark.Mark     // the latest place that may have gone to each member
 	keptAt  map[identity.Name]time.Duration // since when later mail has been kept from each clear one, while the revival got no further
+
+	idle    []*message // earlier ones, for which none of those members was clear
+	idleFor []identity.Name
 }
 
 // revivalPatience is how long new mail waits for the other members, before it goes to a clear one.
@@ -28,7 +31,7 @@ const revivalPatience = 5 * time.Second
 
 // pass notes that the letter with that place may reach a member.
 func (r *revival) pass(member identity.Name, place mark.Mark) {
-	if len(r.letters) == 0 {
+	if len(r.letters)+len(r.idle) == 0 {
 		return
 	}
 	if r.passed == nil {
@@ -75,6 +78,16 @@ func (h *hunt) mustStay(m *message) bool {
 	return m.posting == tied || h.isOvertaken(m) || slices.ContainsFunc(names, func(name identity.Name) bool { return !h.isClear(m, name) })
 }
 
+func (m *message) mayBeRevived() bool { return m.pending() && m.posting == barred }
+
+// reviewIdle gives those letters another turn if the role has changed.
+func (h *hunt) reviewIdle() {
+	if r := &h.revival; len(r.idle) > 0 && !slices.Equal(r.idleFor, h.members()) {
+		again := slices.DeleteFunc(r.idle, func(m *message) bool { return !m.mayBeRevived() })
+		r.letters, r.asked, r.idle = append(again, r.letters...), r.asked+len(again), nil
+	}
+}
+
 // nextRevived returns the first letter in doubt, if that may be handed to a member now.
 func (h *hunt) nextRevived() *message {
 	r := &h.revival
@@ -88,8 +101,12 @@ func (h *hunt) nextRevived() *message {
 	for ; len(r.letters) > 0; r.letters, r.asked, r.keptAt = r.letters[1:], r.asked-1, nil {
 		m := r.letters[0]
 		clear := func(name identity.Name) bool { return h.isClear(m, name) }
-		if m.pending() && m.posting == barred && (len(members) == 0 || slices.ContainsFunc(members, clear)) {
+		switch {
+		case !m.mayBeRevived():
+		case slices.ContainsFunc(members, clear):
 			return m
+		default:
+			r.idle, r.idleFor = append(r.idle, m), members
 		}
 	}
 	return nil
