@@ -56,13 +56,12 @@ func (a fileID) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, a.inode), a.born)
 }
 
-// markIsACopy reports whether the node's folder has been put back or moved since its last run. A process that has run all along
-// knows its friends in any case.
+// markIsACopy reports whether the node's folder has been put back or moved since its last run.
 func (v *survey) markIsACopy() bool {
 	path := filepath.Join(v.node, MarkFile)
 	whole, _ := os.ReadFile(path)
 	in := wire.NewReader(whole[min(len(whole), folder.MarkSize):])
-	return v.resume && fileID{in.Uint64(), in.Uint64()}.differs(identify(path)) && in.Err() == nil && writable(path)
+	return fileID{in.Uint64(), in.Uint64()}.differs(identify(path)) && in.Err() == nil && writable(path)
 }
 
 // watermarkSize is more than a file system adds to a small file for its own use.

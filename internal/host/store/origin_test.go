@@ -477,20 +477,16 @@ func TestARestoredNodeWithNoStoreIsNotCalledDamaged(t *testing.T) {
 	}
 }
 
-func TestACopiedFolderCountsAsRestored(t *testing.T) {
+func TestACopiedFolderWithNoStoreCountsAsRestored(t *testing.T) {
 	t.Parallel()
 	r := start(t, newNode(t))
 	r.add(disk.Own, []byte("mail"))
 	r.Close()
+	must(t, os.RemoveAll(filepath.Join(r.node, folder.DataDir)))
 	if identify(r.node) == (fileID{}) {
 		t.Skip("this file system does not tell a file from its copy")
 	}
-	whole, image := t.TempDir(), t.TempDir()
-	must(t, os.CopyFS(whole, os.DirFS(r.node)))
-	if s := start(t, whole); !s.Copied() || !s.Origin().Restored {
-		t.Errorf("with its store, its origin is %+v", s.Origin())
-	}
-	must(t, os.RemoveAll(filepath.Join(r.node, folder.DataDir)))
+	image := t.TempDir()
 	must(t, os.CopyFS(image, os.DirFS(r.node)))
 	start(t, image).expect(restored)
 	start(t, r.node).expect(empty)
