@@ -43,6 +43,11 @@ func allowCommand() *cobra.Command {
 			}
 			rights, notices = append(rights, meaningOf(decree, nil)), append(notices, decree.String())
 		}
+		if notice, replaced, err := folder.LatestNotice(dir, name); err != nil {
+			return err
+		} else if replaced && !none {
+			notices = append(notices, notice.String())
+		}
 		note(`%s, once you give this notice to "voltmesh announce" at any node.`, strings.Join(rights, ", and "))
 		return say("%s", strings.Join(notices, "-"))
 	})

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/bulletin"
@@ -65,7 +63,7 @@ func announceCommand() *cobra.Command {
 		for _, notice := range all.Notices {
 			latest.Add(notice) // each is genuine, and a text has fewer than a set takes
 		}
-		wasLinked := len(all.Notices) > 0 && isLinked(cmd.Context(), dir)
+		dropsFriend := slices.ContainsFunc(latest.Names(), func(name identity.Name) bool { return friendAnswers(cmd.Context(), dir, name) })
 		for _, notice := range latest.All() {
 			err = errors.Join(err, announceNotice(n, dir, notice))
 		}
@@ -80,7 +78,7 @@ func announceCommand() *cobra.Command {
 		case err != nil:
 		case slices.ContainsFunc(latest.Names(), latest.Revoked) && !isLinked(cmd.Context(), dir):
 			return errUnchecked
-		case wasLinked && !isLinked(cmd.Context(), dir):
+		case dropsFriend && !isLinked(cmd.Context(), dir):
 			return errors.New("the notice is in force at this node, but shuts out its only connected friend" + spreadRemedy)
 		case slices.ContainsFunc(all.Decrees, func(d identity.Decree) bool { return d.Kind == identity.WithdrawalDecree }):
 			return checkSpreads(cmd.Context(), n, dir)
@@ -93,22 +91,6 @@ func announceCommand() *cobra.Command {
 // A replacement needs no such check: its new node cannot link if it is overruled, and its status gives the remedy.
 var errUnchecked = errors.New("the notice is stored and in force at this node, but could not be checked, as no friend is connected. " +
 	"If the authority was ever restored from a backup, keys that it has forgotten may overrule it: announce it again at a node that is connected")
-
-// isLinked comes after the notices are in force, so that keys which they shut out do not count.
-func isLinked(ctx context.Context, dir string) bool {
-	const patience = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if !folder.Running(dir) {
-		return false
-	}
-	c, err := openClient(dir)
-	if err != nil {
-		return false
-	}
-	status, err := c.Status(ctx)
-	return err == nil && slices.ContainsFunc(status.Friends, func(f client.FriendStatus) bool { return f.Up })
-}
 
 func checkSigned(all identity.Announcement, network identity.Network) error {
 	for _, notice := range all.Notices {

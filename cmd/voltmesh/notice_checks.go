@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -46,7 +47,7 @@ func checkAgainstNode(ctx context.Context, n folder.Node, dir string, given iden
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("nothing was announced, as the authority seems to have gone back to a backup: %w", err)
+		return fmt.Errorf("nothing was announced, since the authority may have gone back to a backup: %w", err)
 	}
 	return nil
 }
@@ -54,7 +55,8 @@ func checkAgainstNode(ctx context.Context, n folder.Node, dir string, given iden
 // checkRight refuses one for keys that have lost their name. It would take the place of the present keys' right.
 func checkRight(all *identity.Notices, name identity.Name, key identity.ExchangeKey) error {
 	if held := all.Of(name); held != nil && (all.Revoked(name) || held[0].Keys.Exchange != key) {
-		return fmt.Errorf("the right is for keys that no longer have the name %s. If it is new, %s there, replace the key once more, and give the right again", name, all.Remedy(name))
+		return fmt.Errorf("the right is for keys that this node does not know %s by. If those are its newest, announce their certificate first. "+
+			"Otherwise %s there, replace the key once more, and give the right again", name, all.Remedy(name))
 	}
 	return nil
 }
@@ -128,4 +130,40 @@ func linksSoon(ctx context.Context, dir string) bool {
 		}
 	}
 	return true
+}
+
+// isLinked comes after the notices are in force, so that keys which they shut out do not count.
+func isLinked(ctx context.Context, dir string) bool {
+	_, friends := linkedFriends(ctx, dir)
+	return len(friends) > 0
+}
+
+// friendAnswers tells a stolen machine from a ruined one, whose link may still seem to be up.
+func friendAnswers(ctx context.Context, dir string, name identity.Name) bool {
+	const patience = 3 * time.Second
+	c, friends := linkedFriends(ctx, dir)
+	if !slices.Contains(friends, string(name)) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := c.Trace(ctx, string(name))
+	return err == nil
+}
+
+func linkedFriends(ctx context.Context, dir string) (_ *client.Client, names []string) {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, err := openClient(dir)
+	if err != nil || !folder.Running(dir) {
+		return nil, nil
+	}
+	status, _ := c.Status(ctx) // a node that does not answer has none
+	for _, f := range status.Friends {
+		if f.Up {
+			names = append(names, f.Name)
+		}
+	}
+	return c, names
 }

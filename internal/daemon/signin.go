@@ -13,7 +13,7 @@ import (
 func (d *daemon) MayBeRevoked(pass access.Pass) (may bool) {
 	d.locked(func() {
 		closed, _ := errors.AsType[*mail.Closed](d.heedLog(d.now))
-		may = closed != nil && closed.Behind && len(closed.WaitingFor) > 0 && !d.passes.register.Fresh(pass)
+		may = closed != nil && closed.Behind && len(closed.WaitingFor)+len(d.friends.list) > 0 && !d.passes.register.Fresh(pass)
 	})
 	return may
 }

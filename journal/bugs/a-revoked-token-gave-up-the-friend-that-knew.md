@@ -14,4 +14,4 @@ These were only reasoned.
 - **The setup link.** It is in the history of the very phone that may be revoked, and joined nodes have deleted it.
 - **A marker file on the card.** It takes the same computer as `node.key`, and is one more kind of state.
 
-A node that waits for nobody takes an earlier token's changes, or a new home that has restarted could never add its first friend.
+A node that has no friend takes an earlier token's changes, or a new home that has restarted could never add its first friend. A first form asked whether it waits for one, which it does not while its own disk fails (`revoked_token_changes_friends_while_the_disk_takes_no_writes`).

@@ -49,6 +49,21 @@ func AllowHealth(dir string, name identity.Name, allowed bool) (decree identity.
 	return decree, err
 }
 
+// LatestNotice returns the one that gave a name its present keys, if those are not its first. It goes with a right, or a node
+// that has yet to hear of them could not tell them from keys that were replaced.
+func LatestNotice(dir string, name identity.Name) (_ identity.Notice, replaced bool, _ error) {
+	a, err := openAuthority(dir)
+	if err != nil {
+		return identity.Notice{}, false, err
+	}
+	history, err := a.history(name)
+	if err != nil {
+		return identity.Notice{}, false, err
+	}
+	last := history[len(history)-1]
+	return last, last.Generation > 0, nil
+}
+
 // keysForRight returns a name's present keys if it is given a right, and none if that is taken away.
 func (a authority) keysForRight(name identity.Name, given bool) (none identity.PublicKeys, _ error) {
 	history, err := a.history(name)

@@ -2,6 +2,7 @@ package inet
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"net/netip"
@@ -57,7 +58,10 @@ func orByMulticast(ctx context.Context, host string, usual func(context.Context,
 	go func() {
 		defer close(ended)
 		if known, failure = usual(ctx, rooted(host)); failure == nil {
-			known, failure = withinHouse(known)
+			known, failure = withinHouse(known, func() bool {
+				_, err := usual(ctx, strings.ToLower(rand.Text())+".local.")
+				return err == nil
+			})
 		}
 	}()
 	select {
@@ -81,14 +85,17 @@ func orByMulticast(ctx context.Context, host string, usual func(context.Context,
 // rooted rules out search domains, one of which may have a wildcard.
 func rooted(host string) string { return strings.TrimSuffix(host, ".") + "." }
 
-// withinHouse drops the addresses that a .local name cannot have. Some providers' name servers give their own page for any name.
-func withinHouse(found []netip.Addr) ([]netip.Addr, error) {
+// withinHouse drops the addresses that a .local name cannot have. Some providers' name servers give their own page for any name,
+// and that may have a private address. So one that is on none of this machine's networks counts only if the server knows no made-up name.
+func withinHouse(found []netip.Addr, answersAnyName func() bool) ([]netip.Addr, error) {
 	all, _ := net.InterfaceAddrs() // with none known, the machine reaches nothing
+	answersAnyName = sync.OnceValue(answersAnyName)
 	inside := slices.DeleteFunc(slices.Clone(found), func(ip netip.Addr) bool {
+		ip = ip.Unmap().WithZone("")
 		return !slices.ContainsFunc(all, func(address net.Addr) bool {
 			network, _ := netip.ParsePrefix(address.String())
-			return inHouse(network.Addr(), ip.Unmap(), func() ([]net.Addr, error) { return all, nil })
-		})
+			return network.Contains(ip) && inHouse(network.Addr(), ip, net.InterfaceAddrs)
+		}) && (!ip.IsPrivate() || answersAnyName())
 	})
 	if len(inside) == 0 {
 		return nil, fmt.Errorf("the name server gives %v, which is outside the house", found)
