@@ -302,3 +302,20 @@ func TestARepeatedQuestionIsAnsweredAgainOnlyUntilItsTokenIsUsed(t *testing.T) {
 		t.Error("a late repeat had the fetched batches sent twice")
 	}
 }
+
+// A half-open owner goes on sending copies while it fetches.
+func TestALostPartOfAFetchGoesAgainThoughItsOwnerKeepsWriting(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	d.ask().tell(batch(1, 2)).sync()
+	v := d.ask().tell(Message{Verb: Fetch, Run: run(1, 2)})
+	lost := len(d.frames)
+	for i := range uint64(4) {
+		now, copied := time.Duration(i+1)*resendAfter/2, batch(3+i, 3+i)
+		v.stream.Write(copied.Encode())
+		d.keeper.Receive(now, "owner", post.Keeping, &Frame{Kind: Put, Token: v.token, Segment: v.stream.Next()})
+		d.keeper.Advance(now)
+	}
+	if !slices.ContainsFunc(d.frames[lost:], func(f Frame) bool { return len(f.Segment.Data) > 0 }) {
+		t.Error("the batch was not sent again")
+	}
+}
