@@ -32,3 +32,11 @@ func TestTheSearchGivesUpFormerFriendsAsTheStatusSays(t *testing.T) {
 		}
 	}
 }
+
+// The time since the loss went by a date that was early by its boot's margin.
+func TestALetterFromBeforeAHalfOpenStartFailsNoMomentEarly(t *testing.T) {
+	long.Test(t)
+	if r := NewTrial(3000000873, AtFlood).Run(); fails(r) {
+		t.Error(r)
+	}
+}
