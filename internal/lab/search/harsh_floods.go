@@ -13,7 +13,7 @@ import (
 // Each of these drowns the clinic itself.
 var harshPlots = []floodPlot{
 	{"guests", (*flood).shelterGuests}, {"guests", (*flood).shelterGuests}, {"guests", (*flood).shelterGuests}, {"guests", (*flood).shelterGuests},
-	{"friends in turn", (*flood).drownBetweenTurns}, {"friends in turn", (*flood).drownBetweenTurns},
+	{"friends in turn", (*flood).drownBetweenTurns}, {"one friend stays", (*flood).drownAllButOneFriend},
 	{"another date", (*flood).drownOnAnotherDate}, {"another date", (*flood).drownOnAnotherDate},
 	{"a disk that fills", (*flood).fillSmallDisk}, {"a stale friend and a small disk", (*flood).fetchOntoSmallDisk},
 	{"forgotten outcomes", (*flood).forgetOutcomes},
@@ -41,19 +41,39 @@ func (f *flood) drownBetweenTurns() {
 	}
 }
 
+// drownAllButOneFriend leaves mail waiting for a node behind the friend that stays on, which may have only a note of it.
+func (f *flood) drownAllButOneFriend() {
+	f.at += 20 * time.Second
+	f.back = f.at + f.Duration(100*ms, 40*time.Second)
+	f.lose(f.clinic, f.at, f.back)
+	stays := draw.OneOf(f.dice, f.edges[f.clinic]...)
+	for _, e := range f.edges[f.clinic] {
+		if e != stays {
+			f.restart(e.Friend, f.at+ms, f.back+time.Minute+f.Within(f.length))
+		}
+	}
+	quicken(f.Scenario)
+	f.leaveMailFor(f.addNode("behind", stays), f.soonHalfOpen())
+}
+
+// addNode gives each of those friends of the clinic a link to a new node.
+func (f *flood) addNode(name string, friends ...scenario.Edge) (node int) {
+	node, f.Nodes = len(f.Nodes), append(f.Nodes, scenario.Node{Name: name})
+	for _, e := range friends {
+		l := f.Links[e.Link]
+		l.A, l.B = node, e.Friend
+		f.Links = append(f.Links, l)
+	}
+	f.planner = newPlanner(f.dice, f.Scenario)
+	return node
+}
+
 // shelterGuests has people come and go at the clinic, while its friends take turns.
 func (f *flood) shelterGuests() {
 	f.drownBetweenTurns()
-	cast := &guests.Cast{Shelter: f.clinic, Writer: len(f.Nodes), Flood: f.at}
-	f.Nodes = append(f.Nodes, scenario.Node{Name: "writer"})
-	for _, e := range f.edges[f.clinic] { // so it reaches the clinic whichever friend is on
-		l := f.Links[e.Link]
-		l.A, l.B = cast.Writer, e.Friend
-		f.Links = append(f.Links, l)
-	}
-	quicken(f.Scenario) // the judge of other mail's delays does not know of their load
-	*f.planner = *newPlanner(f.dice, f.Scenario)
-	f.shelter = cast
+	writer := f.addNode("writer", f.edges[f.clinic]...) // so it reaches the clinic whichever friend is on
+	quicken(f.Scenario)                                 // the judge of other mail's delays does not know of their load
+	f.shelter = &guests.Cast{Shelter: f.clinic, Writer: writer, Flood: f.at}
 }
 
 // keepWriterApart leaves no row from the guests' writer to their shelter. The checker could not tell what it waits behind.
