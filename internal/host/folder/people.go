@@ -42,14 +42,10 @@ func SetPersonToken(dir string, name identity.Name, id string, onLoan bool) (sec
 	}
 	secret, path := NewToken(), personPath(dir, name)
 	err = editing(dir, func() error {
-		if err := Save(path, fmt.Sprintf("tray = \"%x\"\n", uint64(tray))+digestLine(dir, secret)); err != nil {
-			return err
+		text := func(aside string) string {
+			return fmt.Sprintf("tray = \"%x\"\n", uint64(tray)) + digestLine(dir, secret) + originalSign(aside)
 		}
-		if file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err == nil { // without the sign, it only proves less
-			file.WriteString(originalSign(path))
-			file.Close()
-		}
-		return nil
+		return saveBy(path, func(target string) error { return replaceBy(target, text, os.Geteuid() == 0, 0) })
 	})
 	if err != nil && RevokePersonToken(dir, name) == nil {
 		err = fmt.Errorf(`%s has no token until "voltmesh person renew" succeeds: %w`, name, err)
