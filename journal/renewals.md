@@ -11,7 +11,7 @@
 | Keep the renewed tray for good, and list her real one as `lost-ID`. | A forward with the removed person's `person_id` would work again. |
 | **Lend her the tray in hand, show nothing old, and let the older rows overrule the renewal.** | Chosen. The usual case changes nothing once the node is whole. |
 
-The holder is a function of all the versions of a name's row, so it is right even if no write succeeds. If she turns out to have another tray, the entries that came meanwhile follow her, and so does a token that was made meanwhile. What she wrote on her page in that time does not.
+The holder is a function of all the versions of a name's row, so it is right even if no write succeeds. If she turns out to have another tray, the entries that came meanwhile follow her, and so does a token that was made meanwhile. So do the ids and keys of the letters that she sent. Her cursors, her readers and what she wrote on her page do not, which is a known issue.
 
 ## What proves the holder
 
@@ -26,3 +26,5 @@ At first such a letter left, blocked its sender's other mail, and was cancelled 
 
 - Calling her a successor whenever her name has two rows with different trays broke a test in which a removal had settled that. It now takes a tray that has a tombstone, which only a renewal by 0.7 leaves.
 - A veiled tray that simply ignored the order showed a sender's new letter ahead of her unread one. That letter now waits at its sender.
+- Lending a new tray to a name with no row in hand let her be renewed (KU9), and was undone. Her tray then changed every time, and a tester showed all that does not follow her: a repeat went twice, and her letters passed for the node's.
+- The sign of a token's file was first appended after the file was saved. A power cut then left NULs in it, and locked her out. It is now written before the rename.

@@ -103,7 +103,7 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 	return cmd
 }
 
-// awakePerson renews one who is dormant, or whose record a half-open node has yet to get.
+// awakePerson renews one who is dormant, or of whom a half-open node has only the token.
 func awakePerson(ctx context.Context, c *client.Client, name string, halfOpen bool) (client.Person, error) {
 	people, err := peopleOf(ctx, c)
 	i := slices.IndexFunc(people, func(p client.Person) bool { return p.Name == name })
@@ -114,11 +114,9 @@ func awakePerson(ctx context.Context, c *client.Client, name string, halfOpen bo
 		return client.Person{}, cmp.Or(err, fmt.Errorf(`there is no person called %s: see "voltmesh person list"`, name))
 	}
 	if err = c.RenewPerson(ctx, name); err != nil && i < 0 {
-		return client.Person{}, fmt.Errorf(`%s cannot be renewed, but "voltmesh person add" gives her a new inbox: %w`, name, err)
+		return client.Person{}, fmt.Errorf(`the node has no record of %s until it has caught up; "voltmesh person add" gives her a new inbox meanwhile`, name)
 	} else if err != nil {
 		return client.Person{}, err
-	} else if i < 0 {
-		note("The node has no record of %s until it has caught up. She gets new mail meanwhile, and then any that she had.", name)
 	}
 	return awakePerson(ctx, c, name, false)
 }

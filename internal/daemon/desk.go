@@ -78,7 +78,21 @@ func (d desk) send(now time.Duration, offer mail.Offer, done func(mail.Accepted,
 			return
 		}
 	}
-	d.node.Send(now, d.signed(offer), done)
+	d.node.Send(now, d.asAtFirst(now, d.signed(offer)), done)
+}
+
+// asAtFirst gives the repeat of a key the tray that she had on loan for its first try, since that is part of a letter's id.
+func (d desk) asAtFirst(now time.Duration, offer mail.Offer) mail.Offer {
+	if !d.Tray.Personal() || offer.NewKey {
+		return offer
+	}
+	loans, first := d.node.People().Loans(now, d.Name), offer
+	for _, first.Author = range loans {
+		if id, err := d.node.IDOf(now, first); err == nil && d.node.People().WroteOnLoan(loans, id) {
+			return first
+		}
+	}
+	return offer
 }
 
 func (d desk) WithDeparted() api.Desk {
@@ -89,7 +103,8 @@ func (d desk) WithDeparted() api.Desk {
 // foreign returns a test for the ids of letters that are somebody else's, or the porter's.
 func (d desk) foreign(now time.Duration) func(id string) bool {
 	if d.Tray.Personal() {
-		return func(id string) bool { return letter.AuthorOf(id) != d.Tray }
+		loans := d.node.People().Loans(now, d.Name)
+		return func(id string) bool { return letter.AuthorOf(id) != d.Tray && !d.node.People().WroteOnLoan(loans, id) }
 	}
 	authors := sync.OnceValue(func() *mailbox.Authors { return d.node.People().Authors(now) })
 	return func(id string) bool {

@@ -4,8 +4,8 @@
 
 **Causes.** The page skipped a tray with no new entry, so it never showed the inbox her place. A tombstone was compared with the birth of a name's row, which is its first holder's. A new tray waited to pass old entries, though none can be its own. And a person whose record was not in hand could only be added, as her own successor.
 
-**Fix.** Each person of a half-open node has her book, which always scans. The tombstone is compared with the row's last write. A tray [says what past it has](../../internal/mail/inbox/pasts.go). A name with no record can be [renewed](../renewals.md).
+**Fix.** Each person of a half-open node has her book, which always scans. The tombstone is compared with the row's last write. A tray [says what past it has](../../internal/mail/inbox/pasts.go). A name with no record can be renewed only if her token proves her tray. After a restore that stays open: [one attempt was undone](../renewals.md#wrong-guesses).
 
-**Tests.** The first and third script, and `TestANameThatWasOnceRemovedTwiceCanBeRenewed`, `TestNoLetterIsDeliveredThatItsPersonCannotSee` and `TestAPersonWhoseRecordIsDarkCanBeRenewed`.
+**Tests.** The first and third script, and `TestANameThatWasOnceRemovedTwiceCanBeRenewed`, `TestNoLetterIsDeliveredThatItsPersonCannotSee` and `TestAPersonWhoseRecordIsDarkCanBeRenewedByHerToken`.
 
-**Cost.** A mistyped name in `person renew` makes a person at a half-open node. The command says that it has no record of her.
+**Cost.** None found.

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/inbox"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/state"
@@ -22,12 +23,11 @@ const (
 	given   standing = iota // by Add
 	proven                  // by a renewal, with a proof that the row in hand was the last
 	guessed                 // by one with no proof, so the tray's older mail may be another's
-	stopgap                 // by one with no row in hand, so the tray is new
 	standings
 )
 
 // pasts has what each standing lets a half-open node show.
-var pasts = [standings]inbox.Past{given: inbox.NoPast, proven: inbox.OwnPast, guessed: inbox.VeiledPast, stopgap: inbox.VeiledPast}
+var pasts = [standings]inbox.Past{given: inbox.NoPast, proven: inbox.OwnPast, guessed: inbox.VeiledPast}
 
 // dormant returns those that a half-open node has in hand from before its loss, by name.
 func (p People) dormant(prefix string) (all []tenancy) {
@@ -88,9 +88,7 @@ func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(err
 	case holder.Tray.Personal() && holder.Tray != t.Tray && !p.freedSinceLoss(holder.Name):
 		t = tenancy{Person: holder, passing: sinceLoss, standing: guessed, left: t.left}
 	case t.Tray.Personal():
-		t.standing, t.passing = max(guessed, t.standing), sinceLoss
-	case t.Name == "" && holder.Name != mail.Porter && !p.box.state.Hides(keyOfAbsent(holder.Name), state.Beginning) && p.roomForOneMore(now) == nil:
-		t = tenancy{Person: mail.Person{Name: holder.Name, Tray: p.newTray(holder.Name, p.box.state.Head())}, passing: sinceLoss, standing: stopgap}
+		t.standing, t.passing = guessed, sinceLoss
 	default:
 		done(awake)
 		return
@@ -144,7 +142,7 @@ func (p People) overrule(renewal, earlier tenancy) tenancy {
 	switch t.joined = slices.Clone(earlier.joined); {
 	case t.Tray == renewal.Tray:
 		t.joined = append(t.joined, renewal.joined...)
-	case gone || renewal.standing == stopgap: // any other tray may also have an earlier holder's mail
+	case gone: // any other tray may also have an earlier holder's mail
 		t.joined = append(append(t.joined, renewal.joined...), renewal.Tray)
 	}
 	slices.Sort(t.joined)
@@ -172,4 +170,15 @@ func (p People) OpenedBy(now time.Duration, token mail.Person) (mail.Person, err
 		}
 	}
 	return holder, err
+}
+
+// Loans returns the trays that the holder of a name had on loan. See [People.WroteOnLoan].
+func (p People) Loans(now time.Duration, name string) []mail.Tray {
+	t, _ := p.tenancy(now, name)
+	return t.joined
+}
+
+// WroteOnLoan reports whether a letter is of the person who had one of those trays on loan, and not of its first holder.
+func (p People) WroteOnLoan(loans []mail.Tray, id string) bool {
+	return slices.Contains(loans, letter.AuthorOf(id)) && p.box.outbox != nil && p.box.outbox.AcceptedHalfOpen(id)
 }
