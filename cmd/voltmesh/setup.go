@@ -100,6 +100,9 @@ func joinCommand() *cobra.Command {
 			m, _, err := folder.CertificateIn(dir, text) // only now, since init may be at the head of the same pipeline
 			return m, err
 		})
+		if err == nil {
+			err = folder.TakeKeyBack(dir, m.Certificate)
+		}
 		if err != nil {
 			return err
 		}

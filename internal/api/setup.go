@@ -119,6 +119,9 @@ func (u setup) check(r *http.Request) (any, error) {
 func (u setup) join(r *http.Request) (any, error) {
 	var backup string
 	m, given, err := u.certificate(r)
+	if err == nil {
+		err = folder.TakeKeyBack(u.dir, m.Certificate)
+	}
 	if err == nil && given.Passphrase != "" {
 		if code := access.DigestOf(u.Code); u.overheard.is(code) || folder.Overheard(u.dir, code) {
 			return nil, refusal(http.StatusForbidden, "forbidden", "the link was used without https, so others may have it: join by https with no passphrase, and then make the backup under This node")

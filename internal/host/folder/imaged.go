@@ -20,7 +20,7 @@ import (
 // originFile has the marks of that place, one a line.
 const originFile = "setup.origin"
 
-// asideKeyFile has the key that a renewal took away, until the node has joined.
+// asideKeyFile has the key that a renewal on the same hardware took away, until the node has joined.
 const asideKeyFile = "setup.key"
 
 // systemRoot is where /sys and /etc are. Tests change it.
@@ -61,18 +61,24 @@ func marksHere(dir string) marks {
 	return m
 }
 
-// stillHold reports whether these marks, made earlier, are of the place that has those. Adapters come and go, so one of
-// a kind is enough. An image that was built in a chroot has seen none of the hardware.
+// stillHold reports whether these marks, made earlier, are of the place that has those.
 func (m marks) stillHold(here marks) bool {
-	shares := func(kind string) bool {
-		return slices.ContainsFunc(here[kind], func(mark string) bool { return slices.Contains(m[kind], mark) })
+	return m.sameHardware(here) && !m.differ(here, "system", "folder")
+}
+
+// sameHardware is false for an image that was built in a chroot, which has seen none of it.
+func (m marks) sameHardware(here marks) bool {
+	seen := func(by marks) bool {
+		return slices.ContainsFunc(hardware, func(kind string) bool { return here[kind] != nil && by[kind] != nil })
 	}
-	for kind := range here {
-		if m[kind] != nil && !shares(kind) {
-			return false
-		}
-	}
-	return slices.ContainsFunc(hardware, shares) || !slices.ContainsFunc(hardware, func(kind string) bool { return here[kind] != nil })
+	return !m.differ(here, hardware...) && seen(m) == seen(here)
+}
+
+// differ compares the kinds that both have. Adapters come and go, so one mark of a kind is enough.
+func (m marks) differ(here marks, kinds ...string) bool {
+	return slices.ContainsFunc(kinds, func(kind string) bool {
+		return m[kind] != nil && here[kind] != nil && !slices.ContainsFunc(here[kind], func(mark string) bool { return slices.Contains(m[kind], mark) })
+	})
 }
 
 func readOrigin(dir string) (marks, error) {
@@ -128,14 +134,17 @@ func renewIfImaged(dir string) (renewed bool, _ error) {
 		return false, nil
 	}
 	origin, originErr := readOrigin(dir)
-	if originErr != nil || len(origin) > 0 && origin.stillHold(marksHere(dir)) {
+	here := marksHere(dir)
+	if originErr != nil || len(origin) > 0 && origin.stillHold(here) {
 		return false, originErr
 	}
 	shared := []string{ownCertificateFile}
 	// A key that has neither joined nor run stands for nothing yet. But v0.6 kept no marks, and its key may await a certificate.
 	if len(origin) > 0 && !Joined(dir) && IsNew(dir) {
 		shared = append(shared, SettingsFile, TokenFile)
-		if err := os.Rename(filepath.Join(dir, KeyFile), filepath.Join(dir, asideKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if !origin.sameHardware(here) {
+			shared = append(shared, KeyFile, asideKeyFile)
+		} else if err := os.Rename(filepath.Join(dir, KeyFile), filepath.Join(dir, asideKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, err
 		}
 	}
@@ -155,15 +164,15 @@ func renewIfImaged(dir string) (renewed bool, _ error) {
 	return true, saveOrigin(dir)
 }
 
-// CertificateIn finds the node's own in a text. If that is for the key which a renewal took away, the folder was the very
-// node that had asked for it, as after a firmware upgrade, and gets that key and its name back.
+// CertificateIn finds the node's own in a text, with the request that it answers, and changes nothing.
+//
+// One that is given alone may be for the key which a renewal set aside. The folder is then the very node that had asked
+// for it, as after a firmware upgrade. A town's list shows no such thing, since every copy of an image gets it.
 func CertificateIn(dir, text string) (m identity.Membership, _ identity.Request, _ error) {
-	seed, absent := readKey(filepath.Join(dir, asideKeyFile))
-	for _, found := range identity.ParseMemberships(text) {
-		if c := found.Value.Certificate; absent == nil && found.Err == nil && c.Keys == identity.NewKeys(seed).Public() {
-			if err := editing(dir, func() error { return takeKeyBack(dir, seed, c.Name) }); err != nil {
-				return m, identity.Request{}, err
-			}
+	if all := identity.ParseMemberships(text); len(all) == 1 && all[0].Err == nil {
+		if seed, ok := asideKeyOf(dir, all[0].Value.Certificate); ok {
+			m, err := identity.ParseMembership(text)
+			return m, identity.NewRequest(all[0].Value.Certificate.Name, identity.NewKeys(seed)), err
 		}
 	}
 	request, err := Request(dir)
@@ -173,19 +182,35 @@ func CertificateIn(dir, text string) (m identity.Membership, _ identity.Request,
 	return m, request, err
 }
 
-// takeKeyBack can be repeated if it is cut short.
-func takeKeyBack(dir string, seed identity.Seed, name identity.Name) error {
-	if Joined(dir) || !IsNew(dir) {
+// asideKeyOf finds none for a node that has since been given another name.
+func asideKeyOf(dir string, c identity.Certificate) (_ identity.Seed, found bool) {
+	seed, err := readKey(filepath.Join(dir, asideKeyFile))
+	if err != nil || c.Keys != identity.NewKeys(seed).Public() || Joined(dir) || !IsNew(dir) {
+		return seed, false
+	}
+	s, err := readSettings(dir)
+	return seed, errors.Is(err, fs.ErrNotExist) || err == nil && s.name == c.Name
+}
+
+// TakeKeyBack comes before a join with what [CertificateIn] has found. It can be repeated if it is cut short.
+func TakeKeyBack(dir string, c identity.Certificate) error {
+	if _, found := asideKeyOf(dir, c); !found {
 		return nil
 	}
-	setup, err := ReadSetup(dir)
-	if err == nil {
-		err = Save(filepath.Join(dir, KeyFile), formatKey(seed))
-	}
-	if err == nil {
-		_, err = create(dir, name, formatSettings(name, setup.Listen, setup.API))
-	}
-	return err
+	return editing(dir, func() error {
+		seed, found := asideKeyOf(dir, c)
+		if !found {
+			return nil
+		}
+		setup, err := ReadSetup(dir)
+		if err == nil {
+			err = Save(filepath.Join(dir, KeyFile), formatKey(seed))
+		}
+		if _, unnamed := readSettings(dir); err == nil && unnamed != nil {
+			_, err = create(dir, c.Name, formatSettings(c.Name, setup.Listen, setup.API))
+		}
+		return err
+	})
 }
 
 // EndSetup removes what only a node that waits needs. A file that stays counts for nothing.

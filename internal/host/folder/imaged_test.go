@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"harborline.example/voltmesh/internal/identity"
 )
 
 // onMachine has the rest of a test see a system with these files.
@@ -112,20 +114,45 @@ func TestAKeyOutlastsARenewalIfItMayHaveACertificate(t *testing.T) {
 	}
 }
 
-func TestACertificateBringsBackTheKeyThatARenewalTookAway(t *testing.T) {
-	for _, namedAgain := range []bool{false, true} {
-		dir, authority := t.TempDir(), t.TempDir()
+func TestOnlyTheNodeThatAskedGetsBackTheKeyThatARenewalTookAway(t *testing.T) {
+	for what, c := range map[string]struct {
+		serial      string
+		named, want identity.Name
+		list        bool
+	}{
+		"a firmware upgrade":           {serial: "1", want: "cape-1"},
+		"and its name is typed again":  {serial: "1", named: "cape-1", want: "cape-1"},
+		"a copy with another name":     {serial: "1", named: "cape-2"},
+		"a copy gets the town's list":  {serial: "1", list: true},
+		"it finds its own in the list": {serial: "1", named: "cape-2", list: true, want: "cape-2"},
+		"another board":                {serial: "2"},
+	} {
+		master, dir, authority := t.TempDir(), filepath.Join(t.TempDir(), "copy"), t.TempDir()
 		must(CreateNetwork(authority, "harbor"))
 		onMachine(t, board("1", "a"))
-		must(PrepareSetup(dir, Setup{}))
-		m := must(Enroll(authority, must(Init(dir, "cape-1", "", ""))))
-		onMachine(t, board("2", "b"))
-		if must(RenewIfImaged(dir)); namedAgain {
-			must(Init(dir, "cape-2", "", ""))
+		must(PrepareSetup(master, Setup{}))
+		text := must(Enroll(authority, must(Init(master, "cape-1", "", "")))).String()
+		check(t, os.CopyFS(dir, os.DirFS(master)))
+		onMachine(t, board(c.serial, "a"))
+		must(RenewIfImaged(dir))
+		other := must(Init(t.TempDir(), "cape-2", "", ""))
+		if c.named != "" {
+			other = must(Init(dir, c.named, "", ""))
 		}
-		_, _, err := CertificateIn(dir, m.String())
-		if check(t, errors.Join(err, Join(dir, m))); must(Load(dir)).Membership.Certificate != m.Certificate {
-			t.Error("it has joined as another node")
+		if c.list {
+			text += "\n" + must(Enroll(authority, other)).String()
+		}
+		before, _ := ReadText(filepath.Join(dir, KeyFile))
+		m, _, err := CertificateIn(dir, text)
+		if after, _ := ReadText(filepath.Join(dir, KeyFile)); after != before {
+			t.Errorf("%s: a look at the text has changed the key", what)
+		}
+		var joined identity.Name
+		if err == nil && errors.Join(TakeKeyBack(dir, m.Certificate), Join(dir, m)) == nil {
+			joined = must(Load(dir)).Membership.Certificate.Name
+		}
+		if joined != c.want {
+			t.Errorf("%s: it has joined as %q", what, joined)
 		}
 	}
 }
