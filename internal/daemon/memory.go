@@ -14,10 +14,13 @@ const (
 	leastForMail = 4 << 20
 )
 
+// givenLimit is GOMEMLIMIT. A [collector] may set a lower one for a while.
+var givenLimit = debug.SetMemoryLimit(-1)
+
 // memoryLimit is GOMEMLIMIT, or else the limit of the process's control group, or else half of the machine's memory.
 func memoryLimit() int64 {
-	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
-		return limit
+	if givenLimit != math.MaxInt64 {
+		return givenLimit
 	}
 	limit, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.ApplyRatio(memlimit.FromSystem, 0.5))()
 	if err != nil {

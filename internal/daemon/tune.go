@@ -21,6 +21,8 @@ const (
 	// It may then have this much garbage. busyPercent keeps the heap at which collection starts within that too.
 	busyGarbage = 16 << 20
 	busyPercent = 100 * busyGarbage / (4 << 20)
+	// busySlack keeps the limit that guards the loan from hastening an ordinary collection.
+	busySlack = 6 << 20
 	// It may use this many processors too, so that the API, the writes and the collector run beside the core.
 	busyProcessors = 3
 	// Each further processor has its own pages of every size, which a node with a lower memory limit cannot spare.
@@ -73,12 +75,30 @@ func (c *collector) collected() {
 	} else {
 		return
 	}
+	lend()
+}
+
+// lend fits the loan to the heap as the last collection left it.
+func lend() {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(heap)
 	live, traced := int64(heap[0].Value.Uint64()), int64(heap[1].Value.Uint64())
 	// Remembered mail has no pointers, so it costs a collection nothing. It comes out of the loan, with its own garbage.
 	garbage := busyGarbage - max(0, live-traced)*(100+quietPercent)/100
-	debug.SetGCPercent(int(min(max(100*garbage/(1+live), quietPercent), busyPercent)))
+	percent, limit := min(max(100*garbage/(1+live), quietPercent), busyPercent), givenLimit
+	if percent > quietPercent { // the next call can come a whole cycle late, when that share is of a much larger heap
+		limit = min(limit, overhead()+live*(100+quietPercent)/100+busyGarbage+busySlack)
+	}
+	debug.SetMemoryLimit(limit)
+	debug.SetGCPercent(int(percent))
+}
+
+// overhead is what counts towards the runtime's limit besides the heap's objects and free pages.
+func overhead() (bytes int64) {
+	const classes = "/memory/classes/"
+	all := []metrics.Sample{{Name: classes + "total:bytes"}, {Name: classes + "heap/objects:bytes"}, {Name: classes + "heap/free:bytes"}, {Name: classes + "heap/released:bytes"}}
+	metrics.Read(all)
+	return int64(all[0].Value.Uint64() - all[1].Value.Uint64() - all[2].Value.Uint64() - all[3].Value.Uint64())
 }
 
 func (c *collector) giveBack() {
@@ -87,5 +107,6 @@ func (c *collector) giveBack() {
 	c.calm, c.cycles = nil, 0
 	runtime.GOMAXPROCS(c.quietProcessors)
 	debug.SetGCPercent(quietPercent)
+	debug.SetMemoryLimit(givenLimit)
 	debug.FreeOSMemory()
 }

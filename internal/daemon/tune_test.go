@@ -33,3 +33,21 @@ func TestBusyNodeIsLentMemoryAndProcessorsAndGivesThemBack(t *testing.T) {
 	await(busyPercent, busyProcessors, runtime.GC)
 	await(quietPercent, 1, func() { time.Sleep(10 * time.Millisecond) })
 }
+
+func TestALoanOfMemoryDoesNotGrowWithTheHeapWhileTheCollectorIsLate(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(quietPercent))
+	defer debug.SetMemoryLimit(givenLimit)
+	runtime.GC()
+	read := func(name string) uint64 {
+		sample := []metrics.Sample{{Name: name}}
+		metrics.Read(sample)
+		return sample[0].Value.Uint64()
+	}
+	lend()
+	burst := make([]byte, 12<<20)
+	runtime.GC()
+	if live, goal := read("/gc/heap/live:bytes"), read("/gc/heap/goal:bytes"); goal > live*(100+quietPercent)/100+busyGarbage+busySlack {
+		t.Errorf("a heap of %d MiB may grow to %d", live>>20, goal>>20)
+	}
+	runtime.KeepAlive(burst)
+}
