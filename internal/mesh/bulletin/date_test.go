@@ -3,6 +3,8 @@ package bulletin
 import (
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestTimeOffCountsFromTheHighestDate(t *testing.T) {
@@ -33,6 +35,33 @@ func TestTimeOffCountsFromTheHighestDate(t *testing.T) {
 			t.Errorf("%s: %v", what, page.Bulletins)
 		}
 	}
+}
+
+// afterABootAhead has a board boot a day ahead, get a warning with its clock right, and stay off for a day and 20 minutes.
+func afterABootAhead(t *testing.T, boot func() *Board, warn func(*Board)) {
+	b := boot()
+	b.Load(0, noon.Add(24*time.Hour), nil)
+	saved := b.Save(0, noon.Add(24*time.Hour))
+	b = boot()
+	b.Load(0, noon, saved)
+	warn(b)
+	saved, b = b.Save(0, noon), boot()
+	b.Load(0, noon.Add(24*time.Hour+20*time.Minute), saved)
+	expect(t, b, 0)
+}
+
+func TestAnEarlierBootAheadBringsNoEndedWarningBack(t *testing.T) {
+	afterABootAhead(t, func() *Board { return board("home") }, func(home *Board) {
+		sender := office(t, "office")
+		send(t, sender, 0, hour("leave"))
+		meet(t, 0, sender, home)
+		expect(t, home, 0, "leave")
+	})
+}
+
+func TestAnEarlierBootAheadBringsNoEndedWarningBackAtItsSender(t *testing.T) {
+	knownissue.Expect(t, "A sender can show its own ended bulletin")
+	afterABootAhead(t, func() *Board { return office(t, "office") }, func(sender *Board) { send(t, sender, 0, hour("leave")) })
 }
 
 // The office is restored with no date, and its first friend has missed a change.

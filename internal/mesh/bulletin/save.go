@@ -30,7 +30,7 @@ const (
 
 // Save encodes the board for the next boot: its highest date, the ends that it has heard of, the uptime, the runs that it has met, what it has spent of its rate, the time of day, each permit with its bulletins and their ages, and a sum.
 func (b *Board) Save(now time.Duration, wall time.Time) []byte {
-	saved := append(binary.BigEndian.AppendUint64([]byte(withEnds), uint64(b.date.see(now, wall).UnixMilli())), byte(len(b.senders)))
+	saved := append(binary.BigEndian.AppendUint64([]byte(withEnds), uint64(b.highestDate(now, wall).UnixMilli())), byte(len(b.senders)))
 	for _, s := range b.senders {
 		saved = appendEnds(wire.AppendID(saved, s.id), s.heardOf)
 	}
