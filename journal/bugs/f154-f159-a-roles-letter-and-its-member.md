@@ -12,6 +12,6 @@ A member said that it had space if 760 bytes would fit, also while its disk hung
 **Cost.** A letter for which no member is ready is written once more. The times to a first, second and third member are as before (simulated: 62 to 82 ms, and 1.07 s).
 While all members lack room, letters wait at the sender, where 0.7 let one try its luck. An urgent one goes to a member that says that it has room for that, which one on 0.7 cannot say.
 
-**Left.** The last script held until [a copied folder came to count as restored](a-rebuilt-node-trusted-its-old-friends.md), whose catch-up is blind. It now holds only if `data/` alone is moved.
+**Left.** The last script holds since [a moved folder does not count as restored](a-moved-folder-was-taken-for-a-restore.md). After a real restore the catch-up is blind, and keys wait.
 Two ways out were reasoned, and both give a wrong answer for a wait. To treat that node as an image would send a repeated key to a second member. To trust a member once its last is known to the log misses a lost letter that it has refused, which would then be delivered after it was called expired.
 A sound fix needs each member to say once that it has no verdict which the sender lacks, and the sender to store that before it writes to that member again.

@@ -477,6 +477,28 @@ func TestARestoredNodeWithNoStoreIsNotCalledDamaged(t *testing.T) {
 	}
 }
 
+func TestACopiedStoreMayHaveOldSettingsUnlessTheFolderIsAheadOfIt(t *testing.T) {
+	t.Parallel()
+	r := start(t, newNode(t))
+	r.add(disk.Own, []byte("mail"))
+	r.Close()
+	if identify(r.node) == (fileID{}) {
+		t.Skip("this file system does not tell a file from its copy")
+	}
+	whole, data, oldData := t.TempDir(), filepath.Join(r.node, folder.DataDir), t.TempDir()
+	must(t, errors.Join(os.CopyFS(whole, os.DirFS(r.node)), os.CopyFS(oldData, os.DirFS(data))))
+	if origin := start(t, whole).Origin(); !origin.Copied || origin.Restored {
+		t.Errorf("a whole copy has the origin %+v", origin)
+	}
+	r = start(t, r.node)
+	r.add(disk.Own, []byte("later"))
+	r.Close()
+	must(t, errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(oldData))))
+	if origin := start(t, r.node).Origin(); origin.Copied || origin.Suspect == "" {
+		t.Errorf("an old data/ has the origin %+v", origin)
+	}
+}
+
 func TestACopiedFolderWithNoStoreCountsAsRestored(t *testing.T) {
 	t.Parallel()
 	r := start(t, newNode(t))

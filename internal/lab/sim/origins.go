@@ -15,3 +15,10 @@ func (n *Network) RestoreBackup(name identity.Name, newer ...identity.Name) {
 	n.Forget(name, newer...)
 	n.station(name).origin.Restored = true
 }
+
+// RollbackFolder is like Rollback, and Forget of those friends, for a copy of the node's whole folder.
+func (n *Network) RollbackFolder(name identity.Name, newer ...identity.Name) {
+	n.Rollback(name)
+	n.Forget(name, newer...)
+	n.station(name).origin.Copied = true
+}

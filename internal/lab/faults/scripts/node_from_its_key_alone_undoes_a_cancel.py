@@ -7,7 +7,7 @@
 
 Right: the cancelled letter never arrives, and the three do not come again. (A node that is restored from a backup with only `old` in it does that.)
 FAULT_CONTROL=1 restores such a backup in step 4, in place of init and join. FAULT_CASE=both adds both friends before the start, and holds too.
-FAULT_CASE=image puts back an image from step 1 and empties data/, as the manual says for an image. It fails in the same way.
+FAULT_CASE=image puts back an image from step 1 and empties data/, as the manual says for an image. FAULT_CASE=folder puts back a copy of the whole folder.
 """
 import os
 import shutil
@@ -24,7 +24,7 @@ for a, b in ((clinic, old), (old, new), (new, office), (office, home), (old, off
 boot(*nodes)
 backup = clinic.backup()
 clinic.stop()
-shutil.copytree(clinic.dir, tmp() / "image", ignore=shutil.ignore_patterns("data"))
+shutil.copytree(clinic.dir, tmp() / "image", ignore=None if os.environ.get("FAULT_CASE") == "folder" else shutil.ignore_patterns("data"))
 boot(clinic)
 home.stop()
 letter = clinic.offer(home, b"give 10 units", "1h")["id"]
@@ -45,7 +45,7 @@ old.start(), home.start()
 need(until(40, lambda: old.links().get("new") and home.ready()), "old and the home are back")
 if CONTROL:
     clinic.cli("restore", backup)
-elif os.environ.get("FAULT_CASE") == "image":
+elif os.environ.get("FAULT_CASE") in ("image", "folder"):
     shutil.copytree(tmp() / "image", clinic.dir)
 else:
     clinic.dir.mkdir()

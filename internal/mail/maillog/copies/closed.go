@@ -34,6 +34,8 @@ func (g *Guard) describe(now time.Duration) *mail.Closed {
 		closed.Cause += `, and it has no friend to ask: add one that it had, or give a revoked one's new certificate to "voltmesh announce"`
 	case g.catchUp != nil && g.catchUp.listenUntil != 0 && g.state.Began(local.Restored):
 		closed.Cause += ", and it listens some seconds for friends that are newer than its backup"
+	case g.catchUp != nil && g.catchUp.listenUntil != 0 && g.state.Began(local.Copied):
+		closed.Cause += ", and it listens some seconds for friends that are newer than the copy"
 	case g.catchUp != nil && slices.ContainsFunc(g.roster.friends, g.catchUp.mayBeOutdated):
 		closed.Cause += ", and only former friends have its latest known copies, which may be old: connect any friend that it made later. " +
 			"If it made none, give those up, and it goes on with their copies"

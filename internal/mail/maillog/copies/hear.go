@@ -121,6 +121,7 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 func (g *Guard) hearForCatchUp(f *friend, m *keeper.Message, held past.Term, genuine bool) bool {
 	c := g.catchUp
 	g.noteParting(f, m)
+	g.doubtCopy(m)
 	g.passTrimmed(m)
 	c.Blind = c.Blind || g.secrets.departed(m.Friends)
 	g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)

@@ -73,7 +73,7 @@ func (g *Guard) close(now time.Duration, cause string) {
 		g.sign = sign{}
 	}
 	g.state.Cause, g.state.Epoch, g.state.Tombstones, g.disk.Restate = cause, g.random.Uint64(), "", true
-	if g.state.Circumstances &= local.Restored; !g.CatchingUp() {
+	if g.state.Circumstances &= local.Restored | local.Copied; !g.CatchingUp() {
 		g.state.GivenUp = nil
 	}
 	g.phase, g.life, g.catchUp = behind, g.random.Uint32()|1, nil
@@ -101,6 +101,8 @@ func (g *Guard) closeAtBoot(now time.Duration, cause string) {
 	g.sign.AtBoot, g.state.Circumstances = true, g.state.Circumstances|local.KnownAtBoot
 	if g.origin.Restored {
 		g.state.Circumstances |= local.Restored
+	} else if g.origin.Copied {
+		g.state.Circumstances |= local.Copied
 	}
 }
 

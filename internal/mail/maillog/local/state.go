@@ -56,6 +56,7 @@ const (
 	MayHaveRun                            // no catch-up has begun, and the log has never opened; see disk.Origin
 	OwnsHalf                              // its term is half open, and nothing shows that the disk lacks any of that
 	LeftHalf                              // and no more may be written in that term
+	Copied                                // see disk.Origin
 )
 
 // Began reports whether the catch-up that is under way began so.
