@@ -40,7 +40,10 @@ func (d desk) WishCouriers(id string) error {
 }
 
 func (d desk) IDOf(offer mail.Offer) (id string, err error) {
-	err = d.read(func(now time.Duration) error { id, err = d.node.IDOf(now, d.signed(offer)); return err })
+	err = d.read(func(now time.Duration) error {
+		id, err = d.node.IDOf(now, d.asAtFirst(now, d.signed(offer)))
+		return err
+	})
 	return id, err
 }
 
