@@ -55,7 +55,7 @@ func (p *program) readLogbook(n *node.Node, now time.Duration) {
 
 // judgeLogbook holds only a node whose disk has been sound and roomy, since lines have no copies and give way to mail.
 func (p *program) judgeLogbook(j *judge) {
-	if slices.ContainsFunc(j.faults, func(f scenario.Fault) bool {
+	if p.set.Scenario.Nodes[p.index].DiskSize != 0 || slices.ContainsFunc(j.faults, func(f scenario.Fault) bool {
 		return f.Action.LosesDisk() || f.Action == scenario.FillDisk || f.Action == scenario.FailDisk
 	}) {
 		return

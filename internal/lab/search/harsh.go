@@ -18,7 +18,7 @@ func (t *Trial) harshen(d dice) {
 		return
 	}
 	if slices.ContainsFunc(t.Nodes, func(n scenario.Node) bool { return n.DiskSize == forgetfulDisk }) {
-		t.Clients = scenario.WithCursor // others would miss outcomes, and the checker needs them all
+		t.followEveryOutcome()
 	}
 	p := newPlanner(d, t.Scenario)
 	if d.Chance(0.3) && p.changeDates() {
@@ -32,6 +32,17 @@ func (t *Trial) harshen(d dice) {
 	}
 	scenario.SortFaults(t.Faults)
 	t.Faults = possible(t.Scenario, t.Faults)
+}
+
+// followEveryOutcome lets the checker tell what a node has forgotten. Only a cursor gets every outcome in time. Those of programs
+// it does not see, so no key is repeated beside them.
+func (t *Trial) followEveryOutcome() {
+	t.Clients = scenario.WithCursor
+	for i := range t.Traffic {
+		if t.Apps || t.Aim == AtRoles {
+			t.Traffic[i].RepeatAfter = 0
+		}
+	}
 }
 
 func (d dice) otherDate() time.Duration {
