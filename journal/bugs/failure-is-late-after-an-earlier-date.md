@@ -4,6 +4,6 @@
 
 **How it shows.** The sender loses its disk, starts with its date set back, and has no friend that timed it. A waiting letter then fails up to 77 s later than the checker allows for the time that nobody measured. No mail is lost.
 
-**Tried.** One such seed was traced as far as its faults: the only friend in reach had old copies. It passes since a skew keeps a restart's margin, and these two do not. Their cause is not traced.
+**Tried.** One such seed was traced as far as its faults: the only friend in reach had old copies. It has passed since the later fixes of the log's clock, and these two have not. Their cause is not traced.
 
 **Test.** Seed 3100000372 in `TestSeedsThatAreKnownToFail`.
