@@ -115,7 +115,10 @@ Without the call, 14 of 120 such seeds had a double. They also showed that a let
 
 A quarter of the seeds now change or end the role up to eight times, while its members are off, full or hung in turns. Each program looks at its outbox and its node's role every second, which bounds when a letter left and by which notice.
 On bf5794b4, 150 seeds from 8,200,000 had 17 with a letter at a dismissed member, 3 with letters swallowed by a spoilt disk, and 10 with a passed letter that had a clear member.
-The narrower judge then found two faults in my own rule. A later letter ruled a member out as it was handed, though it was taken back and never left (seed 8300219). And a letter that had no clear member was given up, though the role got one later (8304614).
+The narrower judge then found three faults in my own rule. A later letter ruled a member out as it was handed, though it was taken back and never left (seed 8300219). A letter that had no clear member was given up, though the role got one later (8304614). And a repeat of an old key ruled out the member that had its first try (8307072).
+
+7,000 new seeds from 8,300,000, on two builds, had no loss, double, wrong order or wrong member among 600,000 letters to a role. Ten broke a promise about other mail, of which seven do so on bf5794b4 too (8305602 with mail that stops after an image, 8306951 with a needless `unknown`), and one is an outcome 0.4 s late.
+In 8304906, and it seems in 8305566, a letter from before an image went to a member while its sender was on that image. Mail to that member's own name in the lost branch then failed early. That is the limit of an old image, but the checker knows only when a role's letter was offered.
 
 ## Dividing the outbox
 

@@ -127,6 +127,26 @@ func TestALetterThatIsPassedEverywhereGoesToANewMember(t *testing.T) {
 	}
 }
 
+func TestARepeatOfAnOldKeyLeavesItsMemberClear(t *testing.T) {
+	net := townOfClinics(t, sim.Options{Seed: 1, Check: true}, 5*ms, 10_000)
+	appoint(t, net, 1, identity.Role{Members: nurses[:1]})
+	servedBy(t, net, toNurse("a"), "first", 10*time.Second)
+	net.Kill("first")
+	loseHomeAndItsCopies(net)
+	appoint(t, net, 1, identity.Role{Members: nurses[:1]})
+	waiting := net.Send("home", toNurse(""))
+	net.Send("home", toNurse("a"))
+	net.Run(10 * time.Second)
+	toEach(net.Kill, "home", "mast")
+	net.Wipe("home")
+	net.Start("mast")
+	net.Run(10 * time.Second)
+	toEach(net.Start, "home", "first")
+	if net.Run(2 * time.Minute); !slices.Contains(idsAt(net, "first"), waiting.ID) || lettersAtClinics(net) != 2 {
+		t.Errorf("the member has %d letters, and the others wait for %v", len(net.Inbox("first")), waitsAtHome(net))
+	}
+}
+
 func TestALaterLetterThatIsTakenBackLeavesItsMemberClear(t *testing.T) {
 	net, ids := lettersInDoubt(t, 0, 1)
 	appoint(t, net, 2, identity.Role{Members: nurses[:1], Former: nurses[1:]})

@@ -178,10 +178,10 @@ func (m *model) hand(s *state, n, to uint8) {
 	s.write(next)
 }
 
-// pass keeps the letters in doubt that came before a message from a member.
-func (s *state) pass(key, member uint8) {
+// pass keeps from a member the letters in doubt that came before a message, and whose places are below a number.
+func (s *state) pass(key, member, below uint8) {
 	for n := range s.log {
-		if l := &s.log[n]; l.doubted && s.turns[l.key] < s.turns[key] {
+		if l := &s.log[n]; l.doubted && s.turns[l.key] < s.turns[key] && cmp.Or(l.place, uint8(n)) < below {
 			l.passed |= 1 << member
 		}
 	}
@@ -333,7 +333,7 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 		present := s.dismissed&(1<<l.with) == 0 || m.without == onlyPresent
 		step((previous == 0 || previous == to.last || s.log[previous].left) && !l.lapsed && !l.left && !outrun && s.unheard == 0 && present, func(s *state) {
 			if m.without != yieldToLater {
-				s.pass(l.key, l.with)
+				s.pass(l.key, l.with, forGood)
 			}
 			if s.log[n].left = true; m.without != noteFirst {
 				s.copy()
@@ -352,7 +352,7 @@ func (m *model) stepsOfLetter(s *state, n uint8, step func(bool, func(*state))) 
 	for i, to := range s.members {
 		step(to.knows&key != 0, func(s *state) {
 			if s.log[n].done = true; m.without != heedTaken {
-				s.pass(l.key, uint8(i))
+				s.pass(l.key, uint8(i), to.last)
 			}
 		})
 		upTo := s.made

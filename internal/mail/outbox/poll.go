@@ -186,8 +186,9 @@ func (p *poll) conclude(now time.Duration, h *hunt, someRevoked bool) bool {
 	case !o.log.Room(maillog.Small, 0):
 		return false
 	case taker >= 0:
-		h.revival.pass(p.ballots[taker].bar.To, m.place())
-		p.settle(now, o, letter.Taken, p.ballots[taker].bar.message.to)
+		by := p.ballots[taker].bar.message.to
+		h.revival.pass(by.name, mark.Min(m.place(), by.last.Mark)) // what it took may be a first try, from long before that place
+		p.settle(now, o, letter.Taken, by)
 	case !p.failed && some(ballot.ended): // it repeats a message that had failed
 		o.timetable.lapse(now, m)
 	case p.refusedUnsent(h):
