@@ -118,7 +118,7 @@ On bf5794b4, 150 seeds from 8,200,000 had 17 with a letter at a dismissed member
 The narrower judge then found three faults in my own rule. A later letter ruled a member out as it was handed, though it was taken back and never left (seed 8300219). A letter that had no clear member was given up, though the role got one later (8304614). And a repeat of an old key ruled out the member that had its first try (8307072).
 
 7,000 new seeds from 8,300,000, on two builds, had no loss, double, wrong order or wrong member among 600,000 letters to a role. Ten broke a promise about other mail, of which seven do so on bf5794b4 too (8305602 with mail that stops after an image, 8306951 with a needless `unknown`), and one is an outcome 0.4 s late.
-In 8304906, and it seems in 8305566, a letter from before an image went to a member while its sender was on that image. Mail to that member's own name in the lost branch then failed early. That is the limit of an old image, but the checker knows only when a role's letter was offered.
+In 8304906, and it seems in 8305566 and 8308062, a letter from before an image went to a member while its sender was on that image. Mail to that member's own name in the lost branch then failed early. That is the limit of an old image, but the checker knows only when a role's letter was offered. It is also a cost of taking letters back: in 0.7 one that waited for the first member kept its number, and passed nothing.
 
 ## Dividing the outbox
 
