@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
+	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
@@ -67,9 +70,26 @@ func (o *Outbox) mayRepeatUnseen(m *message) bool {
 // arrived would be called expired.
 func (q *queue) holdsRepeat() bool {
 	for m := q.cancelled.first; m != nil; m = m.after {
-		if q.o.mayRepeatUnseen(m) {
+		if q.o.mayRepeatUnseen(m) && !m.stranded() { // no request is heeded until that is abandoned
 			return true
 		}
 	}
 	return q.o.mayRepeatUnseen(q.open.first)
+}
+
+// dropFailedRepeats ends such letters as unknown, if they have failed without leaving and a later one could go but for them.
+func (q *queue) dropFailedRepeats(now time.Duration) {
+	o := q.o
+	if q.open.first == nil || o.mayRepeatUnseen(q.open.first) || !o.log.Room(maillog.Small, 0) {
+		return
+	}
+	var failed []*message
+	for m := q.cancelled.first; m != nil; m = m.after {
+		if o.mayRepeatUnseen(m) && !m.left {
+			failed = append(failed, m)
+		}
+	}
+	for _, m := range failed {
+		o.settlement.settle(now, m, letter.Unknown)
+	}
 }
