@@ -71,6 +71,34 @@ func (x *index) extensions(boot uint32, lineage past.Lineage) (all []*deletion) 
 	return all
 }
 
+// regrants is the counterpart of extensions. It returns further records for the rows that this boot has granted, if older
+// tombstones have turned up that would hide them after a restart. It leaves their values to its caller.
+func (x *index) regrants() (all []*write) {
+	done := map[position]bool{}
+	for t := range x.tombstones.all.Scan {
+		for p, r := range x.rowsIn(t.span) {
+			for v := range x.versions(r) {
+				atRisk := func(birth stamp) bool { return x.outlives(&birth, v.bias, t) && t.hides(x.history, &birth, v.bias) }
+				if done[v.at] || x.torn(v) || !slices.ContainsFunc(v.extras().births, atRisk) {
+					continue
+				}
+				w := &write{key: p.key(r), class: v.class, bias: v.bias, replaces: []mark.Mark{x.mark(v.at)}, rank: x.rank(v).Next()}
+				for _, birth := range x.births(v) {
+					birth.boots = slices.Clip(birth.boots)
+					for other := range x.tombstones.over(w.key) {
+						if x.outlives(&birth, v.bias, other) {
+							birth.addBoot(other.at)
+						}
+					}
+					w.births = append(w.births, birth)
+				}
+				all, done[v.at] = append(all, w), true
+			}
+		}
+	}
+	return all
+}
+
 // composeWrite returns nil for a row that would be hidden at once. It leaves the chunks to its caller.
 func (x *index) composeWrite(put *Put, head mark.Mark) *write {
 	k := put.stored()

@@ -2,10 +2,12 @@ package state
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -93,4 +95,50 @@ func TestAHalfOpenWriteReplacesNothingThatItDidNotRead(t *testing.T) {
 	}
 	w.becomeWhole()
 	w.want(map[Key]string{k: "oldnew"})
+}
+
+// grantAfterAnUnheardOfRevocation leaves a half-open store. Only its dark friend knows of the term before, which revoked that key.
+func grantAfterAnUnheardOfRevocation(t *testing.T, k Key, value string) *world {
+	w := newWorld(t, 0)
+	w.commit(put(k, "old"))
+	w.Wait(time.Minute)
+	for _, knows := range []bool{true, false} {
+		w.Friends[0].Dark, w.Friends[1].Dark, w.Friends[2].Dark = knows, knows, !knows
+		w.Boot(&disk.Memory{}, disk.Origin{})
+		if w.Wait(12 * time.Second); w.s.Whole(w.Now) == nil {
+			t.Fatal("the store is not half open")
+		}
+		w.s.Commit(w.Now, deleting(Only(k)), func(error) {})
+		w.Wait(time.Minute)
+	}
+	w.commit(put(k, value))
+	return w
+}
+
+func TestAGrantOutlivesAnOlderRevocationThatTurnsUpInItsBoot(t *testing.T) {
+	for table, value := range map[*Table]string{passes: "new", durable: strings.Repeat("new", MaxReservedValue)} {
+		k := Key{Table: table, Name: "a"}
+		w := grantAfterAnUnheardOfRevocation(t, k, value)
+		w.becomeWhole()
+		for _, d := range []*disk.Memory{w.Own.Memory, {}} {
+			w.want(map[Key]string{k: value})
+			w.Boot(d, disk.Origin{})
+			w.Wait(time.Minute)
+		}
+		w.want(map[Key]string{k: value})
+		w.commit(deleting(Only(k)))
+		w.Boot(w.Own.Memory, disk.Origin{})
+		w.Wait(time.Minute)
+		w.want(map[Key]string{k: ""})
+	}
+}
+
+func TestAGrantOutlivesAnOlderRevocationThatTurnsUpAfterARestart(t *testing.T) {
+	knownissue.Expect(t, "A mute can be undone by an older unmute")
+	k := Key{Table: passes, Name: "a"}
+	w := grantAfterAnUnheardOfRevocation(t, k, "new")
+	w.Boot(w.Own.Memory, disk.Origin{})
+	w.Wait(12 * time.Second)
+	w.becomeWhole()
+	w.want(map[Key]string{k: "new"})
 }

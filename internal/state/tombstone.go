@@ -125,11 +125,17 @@ func (x *index) supersedes(t, other *tombstone) bool {
 func (x *index) hiders(k key, birth *stamp, bias Bias) iter.Seq[*tombstone] {
 	return func(yield func(*tombstone) bool) {
 		for t := range x.tombstones.over(k) {
-			if t.hides(x.history, birth, bias) && !yield(t) {
+			if t.hides(x.history, birth, bias) && !x.outlives(birth, bias, t) && !yield(t) {
 				return
 			}
 		}
 	}
+}
+
+// outlives reports whether a grant is later than a tombstone, as its boot still runs. That counts only for one that was made while
+// half open, and so by a caller who knew that the past was missing. On an image, it may rest on what the tombstone has ended.
+func (x *index) outlives(birth *stamp, bias Bias, t *tombstone) bool {
+	return bias == DeleteWins && t.at.Boot != birth.at.Boot && x.justMade != nil && x.justMade(birth.at)
 }
 
 // hidesBirth reports whether there is any.
