@@ -482,8 +482,8 @@ def check(events: list[dict]) -> tuple[dict, Counter]:
         tested["I4"] += 1
         tested["I5"] += any(x["status"] == 429 for x in rows)
         for a, b in zip(rows, rows[1:]):
-            if a["status"] == 429 and b["status"] == 202 and (not a.get("person") or a["person"] == b.get("person")) and letters[b["tag"], b["to"]].ok is b:
-                flag("I5 accepted after a 429 in its batch", letters[b["tag"], b["to"]])
+            if a["status"] in (429, 503) and b["status"] == 202 and (not a.get("person") or a["person"] == b.get("person")) and letters[b["tag"], b["to"]].ok is b:
+                flag(f"I5 accepted after a {a['status']} in its batch", letters[b["tag"], b["to"]])
 
     # Inboxes. `row` is a node's inbox in the order in which it was first shown. Its mail to itself is a row apart, as no order between senders is promised.
     steps = defaultdict(list)

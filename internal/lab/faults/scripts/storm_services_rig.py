@@ -82,6 +82,12 @@ class Services:
                 self.tested["HO1"] += 1
                 if not x["partial"]:
                     self.flag("HO1 a half-open node's answer is not marked partial", x["n"], x["k"], x["e"], x["k"])
+
+        def follows_a_503(x: dict) -> bool:
+            """A batch keeps its order, so nothing passes a keyed message to the same name that has to wait."""
+            same = lambda y: all(y.get(k) == x.get(k) for k in ("n", "who", "batch", "s", "to", "role"))
+            return "batch" in x and any(same(y) and y["place"] < x["place"] and y["key"] and y["status"] == 503 for y in self.by["offer"])
+
         for m in self.letters.values():
             first = m.tries[0]
             self.tested["HO2 sent"] += bool(m.ok and m.ok.get("partial") and m.reads)
@@ -89,7 +95,7 @@ class Services:
             if not m.alert and not m.who and m.to != m.src and (not first["key"] or first.get("stamp") and first["key"] == m.tag) and self.stays_behind(m.src, first["e"]):
                 if self.reach(m.src, first["s"]) - {m.src}:
                     self.tested["HO2 in 30 s"] += 1
-                    if first["status"] == 503:
+                    if first["status"] == 503 and not follows_a_503(first):
                         self.flag("HO2 new mail is refused 30 s after a loss, with a friend in reach", m, "", first["e"])
         for x, m, state, why, _ in self.waits:
             ends = [m.src, *(self.setup["members"] if m.role else [m.to])]
