@@ -53,7 +53,4 @@ Refusing would leave a router with no export. It now reads its sources once for 
 
 It now holds a node to unread lines and to lines with no copies, and half of its pages copy little. A gap excuses only a line whose row no disk in reach has. With this judge, 0.7 loses unread mail in seeds 111, 260 and 261 of `--aim apps`. Its pages cannot be made to copy little, so only the scripts show its loss of read history.
 
-Seen and not fixed, all on 0.7 too:
-
-- `--aim flood` 63000223: after two lost disks, a mute is undone by an older unmute that its half-open node could not see. The same rule keeps a revoked token revoked, so it was left.
-- `--aim apps` 7701043 (a withdrawn invitation returns after all five nodes lost disks), 7701375 (`delivered` twice), 7702354 (`unconfirmed` for good), 7702472 (never arrives or fails), 7702476 (late) and 7703323 (keeps refusing) are not traced.
+Its other failing seeds are [traced apart](seeds-of-0.8.md).

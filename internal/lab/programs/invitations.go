@@ -13,6 +13,7 @@ import (
 	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
+	"harborline.example/voltmesh/internal/state"
 )
 
 // invitations is the part of a program that hosts a porter. Its letters are real, but the friends that it makes get no links.
@@ -22,6 +23,7 @@ type invitations struct {
 	friends  map[identity.Name]bool
 	removals map[identity.Name]int
 	words    int
+	written  map[string]time.Duration                 // when the porter last put each row
 	shown    map[identity.Name]client.InvitationState // in the last list
 }
 
@@ -43,11 +45,19 @@ func (h porterHost) IDOf(now time.Duration, offer mail.Offer) (string, error) {
 	return id, err
 }
 
+func (h porterHost) Commit(now time.Duration, c state.Change, done func(error)) {
+	for _, put := range c.Put {
+		h.written[put.Name] = h.clock()
+	}
+	h.Node.Commit(now, c, done)
+}
+
 var cardKeys = identity.NewKeys(identity.Seed{1})
 
 func (p *program) startPorter(n *node.Node, now time.Duration) {
 	if p.porter == nil {
 		p.friends, p.removals = map[identity.Name]bool{"first-friend": true}, map[identity.Name]int{}
+		p.written = map[string]time.Duration{}
 	}
 	host, network := porterHost{invite.On(n), p}, identity.Network{Name: "lab", Authority: cardKeys.Public().Verify}
 	self := identity.Membership{Network: network, Certificate: identity.Issue(cardKeys, p.name(), cardKeys.Public())}
@@ -102,6 +112,9 @@ func (p *program) speak(_ *node.Node, now time.Duration) {
 		p.porter.Accept(now, name, address, say(there))
 	case p.dice.Chance(0.5):
 		p.porter.End(now, name, say(absent))
+		if calls := p.fact(wordFact(name)).calls; p.written[string(name)] != 0 {
+			calls[len(calls)-1].repeats = p.clock() - p.written[string(name)]
+		}
 	default:
 		p.porter.Invite(now, name, address, invite.Life, say(there))
 	}
