@@ -53,6 +53,7 @@ An "at least" may still be too low by any amount if no friend timed the restart,
 
 ## Left as found
 
+- `apps` 3100000044 loses a friend's entry that was set on an old image, as the lost branch had deleted it and deletions win in that table. It is [the mute's known issue](bugs/older-unmute-undid-a-mute.md), and no fix was tried for the image.
 - The checker wants an age right to 1 s where the manual allows 5%, and an estimate out only the way that a date jumped. `flood` 88000031, 88000108, 3000000487 and 3200000125 fail by that, after steps of the date. It was not loosened.
 - It does not know that a sender which has forgotten outcomes holds keys with an old stamp for a half-open node, so it calls `flood` 3100000374 late.
-- Late, and not traced: `flood` 3100000372 and 3100000808 (a known issue), 3100000010 and 3300000194; `mail` 3100000551; `disks` 3000000142 and 3100000581; `couriers` 3000000037.
+- Late, and not traced: `flood` 3100000372 and 3100000808 (a known issue), 3100000010, 3300000194 and 3400000194; `mail` 3100000551; `disks` 3000000142 and 3100000581; `couriers` 3000000037.
