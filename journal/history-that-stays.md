@@ -35,7 +35,7 @@ A line takes 256 bytes of index, and 0.6 allowed four times as many as fit.
 | Packs of all conversations, in order | An erasure would have to rewrite them, which a full disk cannot. |
 | **Packs of one conversation** | Chosen. A pack is one more line, so tombstones, copies and the budget need nothing new. Across conversations, packed messages are not in strict order. |
 
-The import packs the oldest lines as it reads them. Rows that are already there are packed before any book is loaded. That sends friends about 35 bytes of drop a line (reasoned), so a node that 0.7 left dying recovers slowly behind a thin link, while its mail flows.
+The import packs the oldest lines as it reads them. Rows that are already there are packed before any book is loaded. That sends friends about 35 bytes of drop a line (reasoned), so a node that 0.7 left dying recovers slowly behind a thin link, while its mail flows. [One with fewer rows does not wait](bugs/repacking-behind-a-thin-link.md).
 
 With 128,000 texts and `GOMEMLIMIT=44MiB`, the start peaked at 40 to 41 MiB, also after 0.7 had died twice in the import or had finished it. 0.7 passed 48.
 

@@ -18,8 +18,12 @@ import (
 // A repacking goes through the rows of one tray after another.
 type repacking struct {
 	trays []mail.Tray
-	rows  []listedRow // those of the first that are left, by conversation and turn
+	rows  []listedRow   // those of the first that are left, by conversation and turn
+	until time.Duration // or 0 before it has had to wait for friends
 }
+
+// repackPatience is how long a slow link may keep the page shut for rows that an allowance has room for. The next start goes on.
+const repackPatience = 5 * time.Second
 
 type listedRow struct {
 	name string
@@ -57,7 +61,13 @@ func (s *Shelf) repack(now time.Duration) (done bool) {
 			s.wakeAt(now + stepPause)
 			return false
 		} else if !s.mayWrite(now, asCopied) { // friends get the drops
-			return false
+			if r.until = cmp.Or(r.until, now+repackPatience); s.rows()/2 > s.rowsThatFit() {
+				return false
+			} else if now < r.until {
+				s.wakeAt(r.until)
+				return false
+			}
+			break
 		}
 		if r.rows == nil {
 			r.rows = b.listRows()
@@ -92,11 +102,11 @@ func (b *Book) listRows() []listedRow {
 
 // packFirst makes one pack of the first lines, or passes over one that cannot begin any. It returns the other rows.
 func (b *Book) packFirst(now time.Duration, rows []listedRow) (rest []listedRow, _ error) {
-	const mostDropped = state.MaxChange - state.MaxReservedValue - 2*state.MaxName // bytes
+	const mostDropped = state.MaxChange - state.MaxReservedValue - 3*state.MaxName // bytes
 	s := b.shelf
 	var p pack
 	var c state.Change
-	lines, dropped := 0, 0
+	lines, dropped, copied := 0, 0, int64(0)
 	for len(rows) > 0 {
 		l, own, fits := b.firstLine(rows)
 		s.effort++
@@ -114,6 +124,9 @@ func (b *Book) packFirst(now time.Duration, rows []listedRow) (rest []listedRow,
 			}
 			values[i], c.Drop = row.Value, append(c.Drop, b.key(asLocal, r.name))
 		}
+		if info, _ := s.tables.Stat(b.key(asLocal, own[0].name)); info.Class == state.Evictable {
+			copied += l.messages()
+		}
 		deliveredAt, _ := binary.Uvarint(values[1])
 		p.add(&l, values[0], deliveredAt)
 		lines, dropped = lines+1, dropped+bytes
@@ -122,6 +135,9 @@ func (b *Book) packFirst(now time.Duration, rows []listedRow) (rest []listedRow,
 		return rows, nil
 	}
 	c.Put, c.Heir = []state.Put{p.row(b)}, true
+	if copied > 0 { // the pack has no copy yet
+		c.Put = append(c.Put, b.censusWith(copied))
+	}
 	return rows, s.commit(now, c, asCopied, dropped, nil)
 }
 

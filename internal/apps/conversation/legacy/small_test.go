@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -117,6 +118,21 @@ func TestMoreLinesThanFitInMemoryAreAllKept(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASlowLinkKeepsNoPageShutForRowsThatAnAllowanceHolds(t *testing.T) {
+	w := newTownWith(t, 4<<20)
+	lines, want := manyLines(9_000, 1, 0)
+	w.importAs07(encode(lines...))
+	w.wait(time.Minute)
+	w.Change(home, clinic, func(c *radio.Conditions) { c.KbitPerS = 9.6 })
+	check(t, w.boot())
+	w.wait(30 * time.Second)
+	w.Do(home, func(_ *node.Node, now time.Duration) {
+		_, err := w.importer.Shelf.Book(now, mail.OwnTray)
+		check(t, err)
+	})
+	w.showsOfEach(want)
 }
 
 // importAs07 gives each line a row, and makes no packs.
