@@ -347,3 +347,62 @@ func TestAPassedLetterWaitsForItsDeadlineThoughItsDestinationIsFull(t *testing.T
 	w.Run(resumption)
 	w.become(0, "pending", passed...)
 }
+
+// The old disk has a later date than the one that was set since, and only absent friends have the note of that step.
+func TestAStepBackThatAnOldDiskLacksAgesNoLetter(t *testing.T) {
+	w := twoTowns(t, 1, 3, 10_000)
+	w.each(w.Kill, "clinic", "h3")
+	accepted := w.Now()
+	w.accept(dueIn(labelled("clinic", "m1", 0), time.Hour))
+	w.Run(5 * time.Second)
+	w.Snapshot("home")
+	w.StepClock("home", -24*time.Hour)
+	w.accept(labelled("c1", "after the step", 0))
+	w.Run(time.Second)
+	w.each(w.Kill, "h1", "h2")
+	w.restart("home", w.Rollback)
+	w.Start("h3")
+	w.opensHalf("home")
+	w.Run(resumption)
+	w.each(w.Start, "h1", "h2")
+	w.opens("home")
+	w.Start("clinic")
+	w.wantAge(1, accepted)
+}
+
+func TestACursorIsToldOfAnOlderOutcomeThatIsForgottenAsTheNodeBecomesWhole(t *testing.T) {
+	w := twoTowns(t, 1, 2, 10_000)
+	w.SetDiskSize("home", 512<<10)
+	w.IgnoreOutcomes("home")
+	cursor := ""
+	follow := func() (all []mail.Outcome) {
+		w.Do("home", func(n *node.Node, now time.Duration) {
+			for more := true; more; {
+				list, next, err := n.Outcomes(now, cursor, 100)
+				if err != nil {
+					t.Fatal(err)
+				}
+				all, cursor, more = append(all, list...), next, len(list) > 0
+			}
+		})
+		return all
+	}
+	w.become(resumption, "delivered", w.write(0, "seen")...)
+	follow()
+	w.become(resumption, "delivered", w.write(0, "unseen")...)
+	w.Run(resumption)
+	w.Kill("h2")
+	w.restart("home", w.Wipe)
+	w.opensHalf("home")
+	for range 12 {
+		w.flood(100, func(int) mail.Offer { return labelled("c1", "new", 0) })
+		if w.Run(5 * time.Second); len(follow()) != 100 {
+			t.Fatal("the cursor has not kept up")
+		}
+	}
+	w.Start("h2")
+	w.opens("home")
+	if got := follow(); len(got) != 1 || got[0] != mail.Gap {
+		t.Errorf("the cursor gets %v", got)
+	}
+}

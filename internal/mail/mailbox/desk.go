@@ -37,7 +37,8 @@ func (d ownDesk) Outcomes(now time.Duration, after string, limit int) ([]mail.Ou
 	list, cursor, err := page(d.box, now, feed.Outcomes, after, func(c *feed.Cursor) ([]mail.Outcome, error) {
 		missed := after != "" && d.Outbox.Missed(c)
 		list, err := d.Outbox.Outcomes(c, &lapsed, limit)
-		if missed && len(list) > 0 {
+		// A cursor that has had all the rest while the node was half open moves on with nothing to list.
+		if missed && err == nil && (len(list) > 0 || !d.Outbox.Missed(c)) {
 			list = slices.Insert(list, 0, mail.Gap)
 		}
 		return list, err
