@@ -1,8 +1,12 @@
 # The seeds that failed on the way to 0.8, by cause
 
-Twenty seeds of the search and one storm were traced. One cause was a bug that is now [fixed](bugs/older-unmute-undid-a-mute.md): `flood` 63000223 and `apps` 7702180.
+Of 27 seeds of the search and one storm, these showed bugs that are now fixed:
 
-Other fixes had already cured `apps` 7702354 and 7702472 (former friends), and `flood` 3000000981. `apps` 77100084 and `flood` 2076000423 passed when replayed, and their earlier failures were not traced.
+- `flood` 63000223 and `apps` 7702180: [an older unmute undid a mute](bugs/older-unmute-undid-a-mute.md).
+- `flood` 3000000487: [a step back of the date counted as a day of age](bugs/step-back-counted-twice.md).
+- `flood` 3000500065: [a cursor was not told of a forgotten outcome](bugs/cursor-not-told-of-a-forgotten-outcome.md).
+
+Other fixes had already cured `apps` 7702354 and 7702472 (former friends), and `flood` 3000000981. `flood` 3000000251 now passes, and so does 2076000423, also on 0.7 and four commits since. Neither was traced. On 0.7, `apps` 77100084 has a busy half-open node catch up 32 s after its last link is back, which looks like [a stall that is fixed](bugs/busy-half-open-node-stalls-its-fetch.md).
 
 ## The judge was wrong
 
@@ -21,6 +25,10 @@ Each is an expected failure under an entry of the known issues.
 |---|---|
 | `apps` 63000057 | A needless `recovered`. Both nodes had lost or damaged disks at once, and the catch-up took the batches of two terms for late ones with no order. It cannot then rule out that a reader has had a later letter. |
 | `couriers` 76500097 | A needless `unknown`. The courier is the destination's only friend and lost its disk, and the destination restarted. |
+| `flood` 66000024 | A needless `unknown`. The sender goes back to an image 5 s after its destination lost its disk, and a friend of both restarts. |
+| `flood` 3000500065 | Over 1,100 outcomes of a half-open node with a small disk push out an older one. The cursor is now told `missed`, which the judge does not take for an outcome. |
+| `flood` 2000200240 | An age is 5 s short of 202, after a lost disk and a step of a day. The API allows that and the judge does not. Where the 5 s go is not traced. |
+| `apps` 66000021, `flood` 2000200255 | A half-open node holds a sender back, whose programs had written to it before the loss. The judge does not see those letters. |
 | `all` 78100022 | 15,527 outcomes wait for good. One friend of the sender is dead, and the other is full. The first 64 settle, as the promises say. The judge flags a later letter whose own copy still fitted. |
 | `apps` 7702476 | A half-open node's letter waits behind a pending letter of one of its programs, which the judge does not see. |
 | `apps` 77100022 | The only friend's disk fails just as the destination takes a letter, and later mail waits behind it. |
