@@ -10,7 +10,7 @@ Mail that a program had freed before any page showed it lay in a row of which fr
 |---|---|
 | Keep its entry in the inbox | No traffic, but the inbox never empties. One test failed and another never ended. |
 | Copy the row in the commit that frees the mail | Safe at once. At 1.8 kbit/s a text and its acknowledgement took 9.7 s for 8.6 (simulated). |
-| **The same while the links are free, and else later** | Chosen. Later copies wait while others lag by a quarter of a second, and on a slow link rest three times as long as they took. Beside 15 KB of them at 1.8 kbit/s, a text took 5.6 s for 4.3 (simulated). `covered` is false until they are made. |
+| **The same while the links are free, and else later** | Chosen. Later copies wait while others lag by a quarter of a second, and on a slow link rest three times as long as they took. Beside 15 KB of them at 1.8 kbit/s, a text took 5.6 s for 4.3 (simulated). They [leave half of a limited airtime](bugs/copies-of-unread-mail-took-the-airtime.md). `covered` is false until they are made. |
 
 **The cost** falls on a page that nobody opens, until its 8 MiB are full. For 300 photos that a program acknowledged, the node sent its friend 21 MB for 3.1, and the friend held 13 MB for 0.9 (simulated).
 
@@ -35,9 +35,9 @@ A line takes 256 bytes of index, and 0.6 allowed four times as many as fit.
 | Packs of all conversations, in order | An erasure would have to rewrite them, which a full disk cannot. |
 | **Packs of one conversation** | Chosen. A pack is one more line, so tombstones, copies and the budget need nothing new. Across conversations, packed messages are not in strict order. |
 
-The import packs the oldest lines as it reads them. Rows that are already there are packed before any book is loaded. That sends friends about 35 bytes of drop a line (reasoned), so a node that 0.7 left dying recovers slowly behind a thin link, while its mail flows. [One with fewer rows does not wait](bugs/repacking-behind-a-thin-link.md).
+The import packs the oldest lines as it reads them. Rows that are already there are packed before any book is loaded. That sends friends about 35 bytes of drop a line (reasoned), so a node that 0.7 left dying recovers slowly behind a thin link, while its mail flows. [A history that 0.7 has imported whole is left as it is](bugs/repacking-behind-a-thin-link.md).
 
-With 128,000 texts and `GOMEMLIMIT=44MiB`, the start peaked at 40 to 41 MiB, also after 0.7 had died twice in the import or had finished it. 0.7 passed 48.
+With 128,000 texts and `GOMEMLIMIT=44MiB`, the start peaked at 40 to 41 MiB, also after 0.7 had died twice in the import. 0.7 passed 48.
 
 ## The import's room
 

@@ -4,8 +4,10 @@
 
 **Cause.** No book is loaded until friends have the drops of all rows. A pack has no copy at first, and nothing counted its lines.
 
-**Fix.** With at most twice the rows that fit, which an allowance holds, packing ends after 5 s of waiting for friends. The change that drops copied rows raises the census. Asking the forecast instead whether the link is thin failed in the simulator. The script's urgent text shows after 24 s.
+**Fix.** Packing begins only for lines that no allowance covers, as an import writes that when it loads the whole book. It passes over rows with copies. With at most twice the rows that fit, it ends after 5 s of waiting for friends. The script's urgent text shows after 0.8 s, and all 14,000 texts outlast the disk.
 
-**Test.** `TestASlowLinkKeepsNoPageShutForRowsThatAnAllowanceHolds`, and the script.
+That wait alone took 24 s. It still cost some lines their copies, though it counted them for a gap. Asking the forecast whether the link is thin failed in the simulator.
 
-**Cost.** With more rows than that, the page still waits for the link. Packed lines lack copies until the packs have crossed it, so a lost disk takes them and leaves a gap.
+**Test.** `TestAHistoryThat07HasHeldKeepsItsPageAndItsCopies`, `TestASlowLinkKeepsNoPageShutForRowsThatAnAllowanceHolds`, and the script.
+
+**Cost.** A history that 0.7 has imported whole takes as much memory as it did there, also if the node is given less later. After an import that 0.7 could not finish, the page still waits for the link.

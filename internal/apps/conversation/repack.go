@@ -13,7 +13,8 @@ import (
 )
 
 // The tables can have more imported rows than the budget allows: 0.7 made no packs, and an import makes small ones if many
-// conversations take turns. They are then packed with no book loaded, since there may be no memory for that.
+// conversations take turns. They are then packed with no book loaded, since there may be no memory for that. That shuts the page
+// until friends have the drops. So it is not done for what an allowance covers, which a loaded book has already held.
 
 // A repacking goes through the rows of one tray after another.
 type repacking struct {
@@ -22,7 +23,7 @@ type repacking struct {
 	until time.Duration // or 0 before it has had to wait for friends
 }
 
-// repackPatience is how long a slow link may keep the page shut for rows that an allowance has room for. The next start goes on.
+// repackPatience is how long a slow link may keep the page shut for rows that are only somewhat too many. The import's end then allows them.
 const repackPatience = 5 * time.Second
 
 type listedRow struct {
@@ -42,9 +43,21 @@ func (s *Shelf) rows() (count int) {
 	return count
 }
 
+// pastAllowances is the memory of the imported lines that no import has finished with.
+func (s *Shelf) pastAllowances() (memory int64) {
+	for _, tray := range s.tables.Owners(state.Lines) {
+		b := &Book{shelf: s, tray: tray} // for its keys
+		memory += max(0, b.imported().Memory-b.storedAllowance().Memory)
+	}
+	return memory
+}
+
 // beginRepacking reports whether one is due. The books must then be dropped.
 func (s *Shelf) beginRepacking() bool {
 	if s.rows() <= max(s.rowsThatFit(), s.repackedTo+s.rowsThatFit()/2) {
+		return false
+	} else if s.pastAllowances() <= s.budget.history.memory {
+		s.repackedTo = s.rows()
 		return false
 	}
 	s.repacking = &repacking{trays: s.tables.Owners(state.Lines)}
@@ -102,11 +115,11 @@ func (b *Book) listRows() []listedRow {
 
 // packFirst makes one pack of the first lines, or passes over one that cannot begin any. It returns the other rows.
 func (b *Book) packFirst(now time.Duration, rows []listedRow) (rest []listedRow, _ error) {
-	const mostDropped = state.MaxChange - state.MaxReservedValue - 3*state.MaxName // bytes
+	const mostDropped = state.MaxChange - state.MaxReservedValue - 2*state.MaxName // bytes
 	s := b.shelf
 	var p pack
 	var c state.Change
-	lines, dropped, copied := 0, 0, int64(0)
+	lines, dropped := 0, 0
 	for len(rows) > 0 {
 		l, own, fits := b.firstLine(rows)
 		s.effort++
@@ -124,9 +137,6 @@ func (b *Book) packFirst(now time.Duration, rows []listedRow) (rest []listedRow,
 			}
 			values[i], c.Drop = row.Value, append(c.Drop, b.key(asLocal, r.name))
 		}
-		if info, _ := s.tables.Stat(b.key(asLocal, own[0].name)); info.Class == state.Evictable {
-			copied += l.messages()
-		}
 		deliveredAt, _ := binary.Uvarint(values[1])
 		p.add(&l, values[0], deliveredAt)
 		lines, dropped = lines+1, dropped+bytes
@@ -135,13 +145,11 @@ func (b *Book) packFirst(now time.Duration, rows []listedRow) (rest []listedRow,
 		return rows, nil
 	}
 	c.Put, c.Heir = []state.Put{p.row(b)}, true
-	if copied > 0 { // the pack has no copy yet
-		c.Put = append(c.Put, b.censusWith(copied))
-	}
 	return rows, s.commit(now, c, asCopied, dropped, nil)
 }
 
 // firstLine returns it with its rows, and whether it may go into a pack. One that an erasure has spared may not, as that would hide the pack.
+// Nor may one with copies, which the pack would lack.
 func (b *Book) firstLine(rows []listedRow) (l line, own []listedRow, fits bool) {
 	name := rows[0].name
 	end := slices.IndexFunc(rows, func(r listedRow) bool { return r.name[:len(r.name)-1] != name[:len(name)-1] })
@@ -157,5 +165,6 @@ func (b *Book) firstLine(rows []listedRow) (l line, own []listedRow, fits bool) 
 	info, found := b.shelf.tables.Stat(k)
 	l.size = int32(info.Size)
 	alone := len(own) == 1+int(l.digest.direction()) // two branches of a log may each have stored it
-	return l, own, found && alone && form&factForm == 0 && isImported(info.Born) && l.fitsAPack(f) && !b.shelf.tables.Hides(k, state.Beginning)
+	local := found && info.Class == state.Local
+	return l, own, local && alone && form&factForm == 0 && isImported(info.Born) && l.fitsAPack(f) && !b.shelf.tables.Hides(k, state.Beginning)
 }
