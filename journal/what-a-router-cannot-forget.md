@@ -8,7 +8,7 @@
 |---|---|
 | Forget the oldest outcomes | Not built. It shortens the promised 100,000, and a replay meets the names again until a trim. |
 | Refuse every new name past a share | Not built. Dead names would keep out a node that is on, for good. |
-| Past the share, a new name must be found first | Chosen. The script's router lives with 15.0 MiB after 5,461 names. A node that is on costs one 429. |
+| Past the share, a new name must be found first | Chosen. The script's router lives with 15.0 MiB after 5,461 names. A node that is on costs one 429, or [waits for its turn](bugs/repeats-kept-out-a-node-that-is-on.md). |
 
 That did not start a router that 0.7 had filled: with 33,000 names it was killed at 33.3 MiB. A profile in the simulator put 9.3 of 16.4 MB in the names' structs. Half of each is zero until the name answers, so such names share that half. The peak is now 27.4 to 28.6 MiB. A wrong guess was that replayed lapses pile up: skipping them changed nothing. What is left of the peak fits the queues of 3,449 unconfirmed letters, which the script's set-up allows.
 

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/voltmesh/internal/access"
 	"harborline.example/voltmesh/internal/access/register"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -92,6 +93,35 @@ func TestRevocationsStayWithinTheMemory(t *testing.T) {
 			t.Errorf("the tables take %d bytes", tables.Memory())
 		}
 	})
+}
+
+func TestRepeatsToAbsentNamesKeepOutNoNodeThatIsOn(t *testing.T) {
+	t.Parallel()
+	net := settledWith(t, sim.Options{Seed: 1, Memory: 1 << 20}, cable("home", "h1", ms, 100_000), cable("h1", "far", ms, 100_000))
+	warn := func(from, to int) {
+		for i := from; i < to; i++ {
+			net.Send("home", mail.Offer{To: nth(i), Body: []byte("boil your water"), Deadline: time.Second})
+		}
+	}
+	for i := 0; i < 2500; i += 50 {
+		warn(i, i+50)
+		net.Run(2 * time.Second)
+	}
+	for _, name := range []struct {
+		identity.Name
+		tries int
+	}{{"h1", 2}, {"far", 30}} {
+		for range name.tries {
+			warn(2500, 3300)
+			answer := net.Send("home", labelled(name.Name, "need insulin", 0))
+			if net.Run(2 * time.Second); answer.Err == nil {
+				break
+			}
+		}
+		if net.Run(5 * time.Second); len(net.Inbox(name.Name)) == 0 {
+			t.Errorf("%s gets no mail", name.Name)
+		}
+	}
 }
 
 func TestNamesThatNeverAnswerAreBoundedAndKeepOutNoNodeThatIsOn(t *testing.T) {

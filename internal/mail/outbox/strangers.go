@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -22,6 +23,7 @@ type strangers struct {
 	others    int // of the outbox's names, as last counted
 	recountAt time.Duration
 	sought    map[identity.Name]time.Duration // until when each look-up lasts
+	missed    roughSet                        // the names whose look-ups have ended in vain
 }
 
 // admit lets urgent mail go a quarter further.
@@ -56,17 +58,57 @@ func (s *strangers) recount(now time.Duration) {
 	if s.sought == nil {
 		s.sought = map[identity.Name]time.Duration{}
 	}
-	maps.DeleteFunc(s.sought, func(_ identity.Name, until time.Duration) bool { return until <= now })
+	for _, name := range slices.Sorted(maps.Keys(s.sought)) {
+		if s.sought[name] <= now {
+			delete(s.sought, name)
+			s.missed.add(name)
+		}
+	}
 }
 
 // found begins a look-up if it must, and there is room for that too.
 func (s *strangers) found(now time.Duration, name identity.Name) bool {
-	if _, open := s.sought[name]; !open && len(s.sought) >= mostSought {
+	_, open := s.sought[name]
+	if !open && !s.maySeek(now, name) {
 		return false
 	}
 	_, found := s.o.Office.Locate(now, name)
-	if delete(s.sought, name); !found {
+	if found {
+		delete(s.sought, name)
+	} else if !open {
 		s.sought[name] = now + directory.LookUpLife
 	}
 	return found
+}
+
+// maySeek leaves half of the room to names that have not had their turn, since clients repeat the others for ever.
+func (s *strangers) maySeek(now time.Duration, name identity.Name) bool {
+	if len(s.sought) < mostSought/2 || len(s.sought) < mostSought && !s.missed.has(name) {
+		return true
+	}
+	_, known := s.o.Office.Way(now, name)
+	return known || slices.Contains(s.o.log.Friends.Names(), name)
+}
+
+// A roughSet has each name that was added lately, and a few others.
+type roughSet struct {
+	bits  []byte
+	count int
+}
+
+const roughBits = 1 << 17
+
+func (r *roughSet) has(name identity.Name) bool {
+	n := uint64(name.ID()) % roughBits
+	return r.bits != nil && r.bits[n/8]&(1<<(n%8)) != 0
+}
+
+func (r *roughSet) add(name identity.Name) {
+	if r.has(name) {
+		return
+	} else if r.bits == nil || r.count >= roughBits/8 {
+		*r = roughSet{bits: make([]byte, roughBits/8)}
+	}
+	n := uint64(name.ID()) % roughBits
+	r.bits[n/8], r.count = r.bits[n/8]|1<<(n%8), r.count+1
 }
