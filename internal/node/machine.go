@@ -22,6 +22,12 @@ type Radios interface {
 	AirtimeOwed(to Endpoint) time.Duration
 }
 
+// SpareAirtime is how many bytes of copies the node can make now, and leave its radios enough for mail.
+func (n *Node) SpareAirtime() (bytes int) {
+	const holders = 2
+	return n.relay.Links.SpareAirtime(holders)
+}
+
 func (n *Node) useMachine(host LinkHost) {
 	if r, ok := host.(Radios); ok {
 		n.relay.Links.Owed = r.AirtimeOwed

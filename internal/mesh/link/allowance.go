@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -154,4 +155,31 @@ func (l *Link) AirCost(bytes int) (cost time.Duration, scarce bool) {
 	}
 	t := l.address.Transport()
 	return t.earning(t.OnAir(barePacket + bytes)), l.set.scarce(l.address)
+}
+
+// SpareAirtime is how many bytes can go over each of the best so many links, and leave half of a radio's allowance. With no link
+// in the circuit it is none if one is on such a radio, where they would pile up.
+func (s *Set) SpareAirtime(links int) (bytes int) {
+	var spare []int
+	bytes = math.MaxInt
+	for l := range s.All() {
+		if l.state.InCircuit() {
+			spare = append(spare, s.spareBytes(l.address))
+		} else if slices.ContainsFunc(l.addresses(), func(to Endpoint) bool { return to.Transport().Airtime > 0 }) {
+			bytes = 0
+		}
+	}
+	if len(spare) == 0 {
+		return bytes
+	}
+	slices.Sort(spare)
+	return spare[max(0, len(spare)-links)]
+}
+
+func (s *Set) spareBytes(to Endpoint) int {
+	t := to.Transport()
+	if t.Airtime == 0 {
+		return math.MaxInt
+	}
+	return int(float64(t.MTU) * float64(max(0, AllowanceSpan/2-s.owed(to))) / float64(t.earning(t.OnAir(t.MTU))))
 }

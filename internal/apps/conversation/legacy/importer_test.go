@@ -39,8 +39,10 @@ type town struct {
 func newTown(t *testing.T) *town { return newTownWith(t, 0) }
 
 // newTownWith takes the memory for mail, or 0 for any amount.
-func newTownWith(t *testing.T, memory int64) *town {
-	net, err := sim.New([]sim.Link{{A: home, B: clinic, Conditions: radio.Conditions{Delay: time.Millisecond, KbitPerS: 1e6}}}, sim.Options{Seed: 1, Workers: 1, Check: true, Memory: memory})
+func newTownWith(t *testing.T, memory int64) *town { return newTownOn(t, 1e6, memory) }
+
+func newTownOn(t *testing.T, kbitPerS float64, memory int64) *town {
+	net, err := sim.New([]sim.Link{{A: home, B: clinic, Conditions: radio.Conditions{Delay: time.Millisecond, KbitPerS: kbitPerS}}}, sim.Options{Seed: 1, Workers: 1, Check: true, Memory: memory})
 	check(t, err)
 	net.IgnoreInbox(home, true)
 	net.Settle(sim.SettleLimit)

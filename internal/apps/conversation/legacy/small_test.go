@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/conversation"
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/mail"
@@ -133,6 +134,48 @@ func TestASlowLinkKeepsNoPageShutForRowsThatAnAllowanceHolds(t *testing.T) {
 		check(t, err)
 	})
 	w.showsOfEach(want)
+}
+
+func (w *town) setRate(kbitPerS float64) {
+	w.Change(home, clinic, func(c *radio.Conditions) { c.KbitPerS = kbitPerS })
+}
+
+func TestAHistoryThat07HasHeldKeepsItsPageAndItsCopies(t *testing.T) {
+	w := newTownWith(t, 4<<20)
+	lines, want := manyLines(9_000, 1, 0)
+	w.importAs07(encode(lines...))
+	check(t, w.Call(func(now time.Duration, done func(error)) {
+		i, err := w.importer.Shelf.Import(now, mail.OwnTray)
+		check(t, err)
+		done(i.Finish(now, conversation.Settings{Kept: true}))
+	}))
+	check(t, os.RemoveAll(w.dir))
+	w.wait(time.Minute)
+	w.setRate(9.6)
+	check(t, w.boot())
+	w.showsOfEach(want)
+	w.wait(30 * time.Second)
+	w.setRate(1e6)
+	check(t, w.boot(w.Wipe))
+	w.showsOfEach(want)
+}
+
+func TestOldNotesStandInForNoNewLine(t *testing.T) {
+	w := newTownOn(t, 9.6, 0)
+	old := sent("old", 1)
+	w.noteLines(old, outcome(old))
+	check(t, w.boot())
+	check(t, w.use((*conversation.Book).Begin))
+	w.wait(time.Minute)
+	w.get("new")
+	check(t, w.Call(func(now time.Duration, done func(error)) {
+		w.importer.Shelf.Readers(mail.OwnTray).Ack(now, readers.Default, w.cursor, done)
+	}))
+	if w.wait(5 * time.Second); w.notes() == 0 {
+		t.Fatal("the notes are gone")
+	}
+	check(t, w.boot(w.Wipe))
+	w.shows("old delivered new*")
 }
 
 // importAs07 gives each line a row, and makes no packs.
