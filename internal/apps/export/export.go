@@ -170,7 +170,9 @@ func (t *Table) AddEntry(e *client.Entry) {
 	case client.EntrySent:
 		t.Add(&l, TextOf(e.Body, e.Type), false)
 	case client.EntryOutcome:
-		if r := t.rows[key{e.ID, logbook.Sent}]; r != nil {
+		if k := (key{e.ID, logbook.Sent}); t.plan != nil {
+			t.plan.meet(k)
+		} else if r := t.rows[k]; r != nil {
 			r.settle(logbook.OutcomeOf(mail.State(e.State), mail.Reason(e.Reason)), e.ServedBy)
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/logbook"
 	"harborline.example/voltmesh/internal/mail"
 )
@@ -66,5 +68,31 @@ func TestAPartThatCannotBeReadFailsTheTable(t *testing.T) {
 	})
 	if !errors.Is(err, mail.ErrCatchingUp) {
 		t.Error(err)
+	}
+}
+
+func TestAPartReadsOnlyThePagesThatHaveItsMessages(t *testing.T) {
+	const count = 100
+	table := func(memory int64) (text string, reads int) {
+		var pages Pages
+		text, err := written(memory, func(table *Table) error {
+			for cursor := ""; len(cursor) <= count; cursor += "." {
+				cursor, reads = pages.Skip(table, cursor), reads+1
+				n := len(cursor)
+				pages.Add(table, cursor, cursor+".", n < count, func() {
+					table.AddEntry(&client.Entry{Kind: client.EntrySent, ID: fmt.Sprint(n), With: "clinic", At: time.Unix(2e9+int64(n), 0), Body: []byte("text")})
+					table.AddEntry(&client.Entry{Kind: client.EntryOutcome, ID: fmt.Sprint(n - 15), State: client.Delivered})
+				})
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return text, reads
+	}
+	whole, _ := table(0)
+	if got, reads := table(10 * rowMemory); got != whole || reads > 4*count || strings.Count(got, "delivered") != count-14 {
+		t.Errorf("it read %d pages:\n%s", reads, got)
 	}
 }

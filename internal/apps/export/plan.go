@@ -47,6 +47,7 @@ type plan struct {
 	serial  uint32
 	undated []digest // those that only the outcomes have
 	cut     bool     // older ones of those have been left out
+	page    *page    // that is being added, or nil
 }
 
 func (p *plan) has(k key) bool {
@@ -55,6 +56,7 @@ func (p *plan) has(k key) bool {
 }
 
 func (p *plan) add(k key, l *logbook.Line) {
+	p.meet(k)
 	d, known := p.dates[k.digest()]
 	if !known {
 		p.serial++
