@@ -104,6 +104,11 @@ func TestACancelReachesCouriersThatTakeNoNewPouch(t *testing.T) {
 }
 
 func TestACancelReachesCouriersThatWereOffThoughAllRestart(t *testing.T) {
+	t.Run("home is on", func(t *testing.T) { cancelWhileCouriersAreOff(t, false) })
+	t.Run("home is late", func(t *testing.T) { cancelWhileCouriersAreOff(t, true) })
+}
+
+func cancelWhileCouriersAreOff(t *testing.T, homeIsLate bool) {
 	clinicIsOff(t, func(w *towns) {
 		w.handsOn("h1", "c1")
 		id := w.entrusts(byCourier("m1", 0))[0]
@@ -118,8 +123,15 @@ func TestACancelReachesCouriersThatWereOffThoughAllRestart(t *testing.T) {
 		if got := w.carriage(id).Couriers; !slices.Equal(got, []identity.Name{"h1"}) {
 			w.t.Fatalf("it says that %v may still deliver it", got)
 		}
-		w.Start("h1")
-		w.opens("h1")
+		if homeIsLate { // so that h1 is seen with the letter before it hears
+			w.CutPower("home")
+			w.Start("h1")
+			w.within(resumption, "h1 to open", func() bool { return w.parcelsAt("h1") == 1 })
+			w.Start("home")
+		} else {
+			w.Start("h1")
+			w.opens("h1")
+		}
 		w.within(resumption, "h1 to hear", func() bool { return w.parcelsAt("h1") == 0 })
 		w.Run(time.Second)
 		if got := w.carriage(id).Couriers; !slices.Equal(got, []identity.Name{"h1"}) {

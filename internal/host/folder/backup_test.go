@@ -81,7 +81,7 @@ func TestAHighWorkFactorIsNotCalledDamage(t *testing.T) {
 	armored := armor.NewWriter(&text)
 	must(io.WriteString(armored, strings.Replace(string(file), " 15\n", " 19\n", 1))) // really sealing it so takes 512 MiB
 	check(t, armored.Close())
-	if _, err := unseal(text.String(), passphrase); !errors.Is(err, lean.TooCostly(19)) {
+	if _, err := unseal(text.String(), passphrase); !errors.Is(err, lean.TooCostly(19)) || !strings.Contains(err.Error(), `open it with "age -d" and encrypt it again with "age -p -a"`) {
 		t.Error(err)
 	}
 }

@@ -49,7 +49,7 @@ type Result struct {
 func (t Trial) Run() Result {
 	s := healed(t.Scenario, t.Dead)
 	result, _ := t.play(s, nil)
-	for round := 0; round < len(s.Links) && len(result.Problems) > 0 && len(result.giveUps) > 0; round++ {
+	for round := 0; round < len(s.Links) && result.mayOnlyWait() && len(result.giveUps) > 0; round++ {
 		for i := range result.giveUps { // a node names the next only once the last is given up
 			result.giveUps[i].At += time.Duration(round) * 2 * time.Second
 		}

@@ -1,0 +1,57 @@
+# A second reading of the checks for 0.8
+
+A model that wrote none of them read the changes to tests, judges and promises from bf5794b4 (0.7) to e093bd00.
+
+## Looser, and restored
+
+Each passes in its strict form.
+
+| Check | What had gone |
+|---|---|
+| `TestOnlyNewTokensAndForwardsGetTheMailOfAHalfOpenNode` | The whole test, when 3850a01d wrote other tests over its file. It is back unchanged. |
+| The search's replay for former friends | It threw away all that the first run had found. A run with a wrong answer now stands. |
+| The store rig's `expect` | It took `Copied` from the answer that it was checking. |
+| `TestAHighWorkFactorIsNotCalledDamage` | The advice in the error. |
+| `TestACancelReachesCouriersThatWereOffThoughAllRestart` | That the courier has the letter after its start. The old wait fails while the sender is on, so a second case starts the sender later. |
+
+## Looser, and still standing
+
+- **A regression is an expected failure.** `TestAnEarlierBootAheadBringsNoEndedWarningBackAtItsSender` is new, but passes on 0.7. So 0.8 shows an ended bulletin at its sender where 0.7 did not. It is [what is left](bugs/one-boot-ahead-brought-a-warning-back.md) of the cost of another fix.
+- **The limit "Earlier releases" is wider.** New mail from a store from before 0.4 may pass unread mail at a half-open node. That is a wrong order, with a reason but no checked proof. It belongs in the known issues.
+- **A repeat may list a forgotten outcome again.** The manual and the checker were changed, and the node was not. The allowance is narrow: it takes a repeat, the same state, and at least 1,000 later outcomes.
+- **A crowded half-open node owes no new mail.** Keeping room for the past forces some such wait. But `crowdedAt` counts all mail since the run began, even what was freed before the loss, so it excuses more than is forced. The manual does not state the bound.
+- **The replay for former friends still hides a loss in the first run,** since the wait itself is judged a loss. A true loss must show again in the replay.
+- **`storm_limits_rig.py` still excuses two bugs that are fixed:** mail for a dormant person that fails early, and a new person who sees no mail. Both should go, with a run of the storms.
+
+## As strict, or justified
+
+| Change | Why |
+|---|---|
+| An outcome again after `lost_place` | The manual of 0.7 says so. The warning and a loss with doubt must both lie between the two. |
+| An outcome again after both ends lost every copy | It is the stated limit "Done alone". |
+| No judging of the logbook on a small disk | The manual gives it a 128th of the disk, and only new seeds draw such disks. |
+| Passed mail, flagged ages, early failures, doubles after `lost_place`, and their replaced cases | All are narrower. Each case that lost its excuse is kept as a violation. |
+| Gaps in the page and the export | Any gap used to excuse a missing line. It now needs a cause. |
+| A renewal, and a repeated withdrawal of an invitation | A renewal only lends a tray, and the repeat writes nothing. |
+| Passed letters to a role, in the judge, the rig and `TestALetterInDoubtHoldsUpNoNewMail...` | A letter may wait only if every member has later mail. |
+| A 503 after another in a batch | The rig allows just that, and flags a message that passes one. |
+| The scripts on a late packet, a read error and the next member | Only the set-up changed. The verdicts are the same or stricter. |
+| `announce` in the tests of volunteers and bulletins, and the phone that signs in again | The behaviour was changed on purpose, and the tests pin the refusal or the new way. |
+| `TestOnlyTheNodeThatAskedGetsBackTheKey...` | It reverses a test that 0.7 did not have, by which a copy could take its master's key. |
+| KS4's seed | The test that replaces it fails on 0.7 too. |
+
+## New expected failures, played on 0.7
+
+No test or script of 0.7 became an expected failure.
+
+| Kind | Fail on 0.7 too | Pass there | No result |
+|---|---|---|---|
+| Go tests | 7 | The sender's bulletin, above | The two of renewals and the one of a mute did not build there. |
+| Scripts | 4 | | `courier_takes_two_round_trips_for_each_sender` was stopped after 150 s. |
+| Seeds, by that release's own lab | 9 | `flood` 2076000487, which now draws another scenario | The two from 3,000,000,000 need the new plots. |
+
+Seeds with programs now draw pages that stay unopened or have few copies, so a pinned one may no longer play the calls that it was pinned for.
+
+## Not read
+
+The rules of the flood and role models, apart from the flood model's judge and their lists of runs. The new judges of guests and of leaving members. Other new tests, and other copied scripts against their originals.
