@@ -85,7 +85,7 @@ func (q *queue) dropFailedRepeats(now time.Duration) {
 	}
 	var failed []*message
 	for m := q.cancelled.first; m != nil; m = m.after {
-		if o.mayRepeatUnseen(m) && !m.left {
+		if o.mayRepeatUnseen(m) && !m.left && o.catalog.byNumber[m.number] == m { // a query is no letter, and has no outcome
 			failed = append(failed, m)
 		}
 	}
