@@ -80,7 +80,7 @@ test("one tap answers a roll call, and the office saves it and asks the rest aga
   await office.getByRole("button", { name: "Save as CSV" }).click();
   assert.match(
     await readFile(await (await saving).path(), "utf8"),
-    /^node,.*\nhome,Need help,.*\nshelter,,not answered.*\noff,,not reached/,
+    /^\uFEFFnode,.*\nhome,Need help,.*\nshelter,,not answered.*\noff,,not reached/,
   );
   office.once("dialog", (dialog) => dialog.accept());
   await office.getByRole("button", { name: "Ask the rest again" }).click();

@@ -67,7 +67,12 @@ async function giveUp(name) {
 function awaitedRow({ name, silent_s }) {
   const action = button("Give up", name, () => attempt("awaited", () => giveUp(name)), "plain danger needs-friends");
   action.ariaLabel = `Give up ${name}`;
-  return make("li", {}, make("span", {}, silent_s > 0 ? `${name} has been silent for ${span(silent_s)}.` : `The node waits for ${name}.`), action);
+  return make(
+    "li",
+    {},
+    make("span", {}, silent_s > 0 ? `${name} has been silent for ${span(silent_s)}.` : `The node waits for ${name}.`),
+    action,
+  );
 }
 
 /** @param {{ from: string, waited_s: number, cause: string }} sender */
