@@ -36,4 +36,4 @@ A passed letter may have arrived, so a repeat of its key cannot simply send it.
 - **A passed letter at a crowded destination (KS13).** One that never left now waits for its deadline, as the destination need not answer for it. One that may have left still fails early: to spare it, the sender would have to store that a later letter was taken before the destination said that it lacks it. The `unknown` needs a lower bound on the wire.
 - **An alert's own name is `unknown` (KW14).** Only the term that ended the half-open era can rule out a lost term in which the alert ran without its end. A note there would keep that, but its only job would be to make a true `unknown` definite. It was not built.
 - **A corrected list skips a failed name (KW15).** The name is shown as failed at once, which is true. Sending it needs a second id for one key and name, and [the two simpler ways fail](limits.md#a-corrected-list-after-a-blind-catch-up). It was not built.
-- **A store from before 0.4 whose archive had emptied (KU3).** Nothing in its log says that it was imported, so it looks like one that never wrote to that name. To doubt every store of 0.6 would hold all first letters to half-open nodes. It is listed with what earlier releases did not record, and no second reader has tried that.
+- **A store from before 0.4 whose archive had emptied (KU3).** Nothing in its log says that it was imported, so it looks like one that never wrote to that name. To doubt every store of 0.6 would hold all first letters to half-open nodes. It is a known issue. `TestNewMailPassesNoUnreadLetterFromAnEmptyArchive` shows it, with a fresh log in place of such a store.

@@ -13,11 +13,11 @@ Each passes in its strict form.
 | The store rig's `expect` | It took `Copied` from the answer that it was checking. |
 | `TestAHighWorkFactorIsNotCalledDamage` | The advice in the error. |
 | `TestACancelReachesCouriersThatWereOffThoughAllRestart` | That the courier has the letter after its start. The old wait fails while the sender is on, so a second case starts the sender later. |
+| The limit "Earlier releases" | It had come to allow a wrong order after a store from before 0.4, with no checked proof. That is a known issue. |
 
 ## Looser, and still standing
 
 - **A regression is an expected failure.** `TestAnEarlierBootAheadBringsNoEndedWarningBackAtItsSender` is new, but passes on 0.7. So 0.8 shows an ended bulletin at its sender where 0.7 did not. It is [what is left](bugs/one-boot-ahead-brought-a-warning-back.md) of the cost of another fix.
-- **The limit "Earlier releases" is wider.** New mail from a store from before 0.4 may pass unread mail at a half-open node. That is a wrong order, with a reason but no checked proof. It belongs in the known issues.
 - **A repeat may list a forgotten outcome again.** The manual and the checker were changed, and the node was not. The allowance is narrow: it takes a repeat, the same state, and at least 1,000 later outcomes.
 - **A crowded half-open node owes no new mail.** Keeping room for the past forces some such wait. But `crowdedAt` counts all mail since the run began, even what was freed before the loss, so it excuses more than is forced. The manual does not state the bound.
 - **The replay for former friends still hides a loss in the first run,** since the wait itself is judged a loss. A true loss must show again in the replay.

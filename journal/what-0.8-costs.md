@@ -1,0 +1,25 @@
+# What the fixes of 0.8 cost
+
+Version 0.7 (bf5794b4) and e093bd00 took turns on a machine that ran nothing else, three times each. Later fixes were not timed.
+
+## The main job
+
+These are storms of 1,000 real processes for 60 s (seeds 81101 to 81103). No run had a violation.
+
+| | bf5794b4 | e093bd00 |
+|---|---|---|
+| p99, ms | 426, 365, 429 | 427, 371, 428 |
+| Processor time, ms a second | 2.87, 3.08, 2.89 | 2.97, 3.25, 2.89 |
+| A process, MiB | 5.2 to 5.3 | 5.4 |
+
+## One node
+
+| Benchmark | bf5794b4 | e093bd00 |
+|---|---|---|
+| `OneClient`, commits a message | 7.5 to 7.6 | 8.4 to 8.6 |
+| `OneClient`, the node's µs a message | 2,142 to 2,315 | 2,360 to 2,660 |
+| `Accept/held`, messages a second | 9,668 to 10,285 | 9,763, 6,424, 6,650 |
+| `Accept/delivered` | 7,170 to 7,668 | 6,893 to 7,747 |
+| `Accept`, in batches | 13,100 to 14,100 | 13,500 to 17,100 |
+
+Neither the further commit nor the two slow runs of `Accept/held` are traced. Each bug's own cost is in [its entry](bugs/).
