@@ -20,7 +20,7 @@ A token in the folder names a tray, but an image has tokens too. Only a file tha
 ## Letters that were waiting
 
 A letter from before the node's restart may be for the earlier holder: nobody knows when the lost disk stopped. There are three answers. Taking it can be the wrong hands, and refusing it fails mail for a past that the node cannot see. So it waits.
-At first such a letter left, blocked its sender's other mail, and was cancelled after 10 s. A question for room now has the letter's age if its destination is half open, so it stays aside. A sender on 0.7 gives no age.
+At first such a letter left, blocked its sender's other mail, and was cancelled after 10 s. A question for room now has the letter's age and `reply_to` if its destination is half open, so it stays aside. A sender on 0.7 gives neither, so its letter leaves, and expires if it holds up other mail.
 
 ## Wrong guesses
 

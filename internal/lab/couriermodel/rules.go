@@ -19,7 +19,7 @@ const (
 	namesBlind                      // a pouch counts after a blind catch-up only if it names that
 	earlierSince                    // or if an earlier letter has come since
 	endsAgree                       // a letter is passed only if the ends' clocks say that it is overdue too
-	passShut                        // or if its tray has long been full, and then by no other such letter
+	passShut                        // or if its tray is dormant or has long been full, and then by no other such letter
 	takeUntilPassed                 // a letter can be taken for as long as others wait for it
 	passRepeats                     // none waits for a letter whose key has a verdict
 	laterImplies                    // a pouch that names a letter names the earlier ones of its boot too, as it has room for few

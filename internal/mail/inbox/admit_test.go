@@ -250,7 +250,7 @@ func TestAPersonsCursorCoversNoClaimOnAnothersEntry(t *testing.T) {
 	s.claims(letter.Claim{Position: last}, letter.Unread)
 }
 
-func TestNoLetterIsShutOutForADormantPerson(t *testing.T) {
+func TestALetterForADormantPersonIsHeldAndShutOutAfterAWhile(t *testing.T) {
 	s := newScript(t)
 	s.drown()
 	s.in.TrayOf = func(time.Duration, mail.Fields, time.Duration, letter.Postmark) (mail.Tray, bool) {
@@ -261,9 +261,13 @@ func TestNoLetterIsShutOutForADormantPerson(t *testing.T) {
 	hers.Size = 1 + len(trailer)
 	hers.Cut([]byte{1}, trailer, 0)
 	s.hears("", hers)
-	s.Wait(2 * shutAfter)
-	s.claims(letter.Claim{})
-	if v := s.in.source("far").visit; v.next() == nil || !s.in.shutOut(s.Now, v).None() {
-		t.Error("the letter does not wait")
+	for _, want := range []mark.Mark{none, hers.Number.Mark} {
+		s.Wait(shutAfter * 2 / 3)
+		s.claims(letter.Claim{})
+		if v := s.in.source("far").visit; v.next() == nil {
+			t.Fatal("the letter does not wait")
+		} else if got := s.in.shutOut(s.Now, v); got != want {
+			t.Errorf("%v is shut out, and not %v", got, want)
+		}
 	}
 }

@@ -48,7 +48,7 @@ func (in *Inbox) mustWait(now time.Duration, from identity.Name, q question) boo
 	if !in.log.HalfOpen() {
 		return false
 	}
-	tray, _ := in.trayFor(now, mail.Fields{Person: q.person}, q.age, letter.Postmark{})
+	tray, _ := in.trayFor(now, mail.Fields{Person: q.person, ReplyTo: q.replyTo}, q.age, letter.Postmark{})
 	return tray == mail.DormantTray || in.marks.overtakes(from, tray)
 }
 
