@@ -13,6 +13,7 @@ Each passes in its strict form.
 | The store rig's `expect` | It took `Copied` from the answer that it was checking. |
 | `TestAHighWorkFactorIsNotCalledDamage` | The advice in the error. |
 | `TestACancelReachesCouriersThatWereOffThoughAllRestart` | That the courier has the letter after its start. The old wait fails while the sender is on, so a second case starts the sender later. |
+| `storm_limits_rig.py` | It excused two bugs that are fixed: mail for a dormant person that fails early, and a new person who sees no mail. Ten storms (seed 8811) needed neither excuse. |
 | The limit "Earlier releases" | It had come to allow a wrong order after a store from before 0.4, with no checked proof. That is a known issue. |
 
 ## Looser, and still standing
@@ -21,7 +22,6 @@ Each passes in its strict form.
 - **A repeat may list a forgotten outcome again.** The manual and the checker were changed, and the node was not. The allowance is narrow: it takes a repeat, the same state, and at least 1,000 later outcomes.
 - **A crowded half-open node owes no new mail.** Keeping room for the past forces some such wait. But `crowdedAt` counts all mail since the run began, even what was freed before the loss, so it excuses more than is forced. The manual does not state the bound.
 - **The replay for former friends still hides a loss in the first run,** since the wait itself is judged a loss. A true loss must show again in the replay.
-- **`storm_limits_rig.py` still excuses two bugs that are fixed:** mail for a dormant person that fails early, and a new person who sees no mail. Both should go, with a run of the storms.
 
 ## As strict, or justified
 

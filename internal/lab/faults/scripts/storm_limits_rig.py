@@ -108,19 +108,12 @@ class Limits:
             return "After the sender has lost its disk, a key with no stamp waits for every member"
         if is_(EARLY) and m.person == "guest" and any(x["n"] == m.to and x["did"] == "add" and x["s"] - 1.5 < m.end and m.start < x["e"] + 1.5 for x in self.by["tenancy"]):
             return "A letter expires if the clocks cannot show which holder it is for"  # docs/people.md
-        if is_(EARLY, "PE7 not told") and m.person and any(self.was_half_open(f) and f["s"] + 10 < t and self.one_had_left(m, f, letters) for f in at_dst):
-            return "Mail for a dormant person can fail early"
-        if is_("PE1/PE8") and any(self.was_half_open(f) and f["whole"] > t - 2 and self.added_during(f, m.end) for f in at_dst) and "delivered" in words and not m.shown_to:
-            return "A person who is added while her node is half open may see no mail"
         return None
 
     def was_half_open(self, loss: dict) -> bool:
         if "half_open" not in loss:
             loss["half_open"] = any(x.get("partial") and x["n"] == loss["n"] and loss["s"] < x["e"] < loss["whole"] + 6 for x in self.by["page"] + self.by["offer"])
         return loss["half_open"]
-
-    def added_during(self, loss: dict, until: float) -> bool:
-        return any(x["n"] == loss["n"] and x["did"] == "add" and loss["s"] < x["e"] and x["s"] < until for x in self.by["tenancy"])
 
     def members_had_later_mail(self, m: Letter, loss: dict, until: float, letters: dict) -> bool:
         later = {x.to for x in letters.values() if x.src == m.src and loss["s"] < x.end and m.start < x.start < until}
@@ -134,10 +127,6 @@ class Limits:
 
     def is_gone(self, n: str) -> bool:
         return any(f.get("n") == n and f["e"] == FOREVER for f in self.faults)
-
-    def one_had_left(self, m: Letter, loss: dict, letters: dict) -> bool:
-        """Whether a letter for that person may have left before its sender knew that she was dormant. The later ones fail with it."""
-        return any((x.src, x.to, x.person) == (m.src, m.to, m.person) and x.start <= m.start and x.settled > m.start and (x.couriers or x.start < loss["e"]) for x in letters.values())
 
     def was_passed(self, m: Letter, loss: dict, letters: dict) -> bool:
         return any((x.src, x.to) == (m.src, m.to) and x.ok and x.ok.get("partial") and loss["s"] < x.end < loss["whole"] for x in letters.values())
