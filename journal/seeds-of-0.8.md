@@ -37,3 +37,16 @@ Each is an expected failure under an entry of the known issues.
 | `flood` 76500150 | With no fault, letters of 40 KB fill the lossy links of 64 and 128 kbit/s that their copies need, and the next is refused. |
 | `flood` 78100177 | Large letters and their copies share one link of 64 kbit/s. |
 | `flood` 2076000487 | A catch-up fetches two letters of 60 KB at 64 kbit/s, and later mail waits for it. |
+
+## The last search
+
+These are the losses and wrong answers from seed 3500000000 on. Each is an expected failure too, and no judge was changed. Seeds that were only late were not studied.
+
+| Seed | Cause, and why it stays |
+|---|---|
+| `apps` 3500000833, 3500000942 | `Book.Begin` takes effect in memory at once. Here its write fails or hangs, the page shows the inbox, and a power cut takes the row. A program then acknowledges that mail while no conversations are kept. The call was never confirmed, but the judge binds a shown line once the node is covered, even in a later boot. A fix would show nothing until the row has copies, and so no mail on a failing disk. |
+| `apps` 3500000038 | Nothing is lost. A hung disk and a power cut take some unanswered read marks, so the page is full again and says so. The last few messages wait in the inbox. The judge allows that only for a message that the program never tried to mark. |
+| `apps` 3500000178 | A reader is removed and added again after the snapshot. On the image, its acknowledgements extend the old row, whose birth the returning tombstone hides. If an acknowledgement renewed the birth, it would bring back readers that were removed for good. |
+| `roles` 3500001457 | A letter is bound to a member, the sender's disk hangs, and a notice dismisses that member. The restart finds only the binding, so the letter may have left. To take it back then could give it to two members. |
+| `roles` 3500000550 | Known. On an image, a role's letter from before it goes to a member, and mail to that member in the lost branch fails early. |
+| `apps` 3500000126, 3500000160, 3500001265 | Known, by its signs. A node is half open after a wiped disk, and its page shows an erased message as unread. |
