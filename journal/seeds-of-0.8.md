@@ -44,9 +44,10 @@ These are the losses and wrong answers from seed 3500000000 on. Each is an expec
 
 | Seed | Cause, and why it stays |
 |---|---|
-| `apps` 3500000833, 3500000942 | `Book.Begin` takes effect in memory at once. Here its write fails or hangs, the page shows the inbox, and a power cut takes the row. A program then acknowledges that mail while no conversations are kept. The call was never confirmed, but the judge binds a shown line once the node is covered, even in a later boot. A fix would show nothing until the row has copies, and so no mail on a failing disk. |
+| `apps` 3500000833, 3500000942, 3500001473 | `Book.Begin` takes effect in memory at once. Here its write fails or hangs, the page shows the inbox, and a power cut takes the row. A program then acknowledges that mail while no conversations are kept. The call was never confirmed, but the judge binds a shown line once the node is covered, even in a later boot. A fix would show nothing until the row has copies, and so no mail on a failing disk. |
 | `apps` 3500000038 | Nothing is lost. A hung disk and a power cut take some unanswered read marks, so the page is full again and says so. The last few messages wait in the inbox. The judge allows that only for a message that the program never tried to mark. |
 | `apps` 3500000178 | A reader is removed and added again after the snapshot. On the image, its acknowledgements extend the old row, whose birth the returning tombstone hides. If an acknowledgement renewed the birth, it would bring back readers that were removed for good. |
 | `roles` 3500001457 | A letter is bound to a member, the sender's disk hangs, and a notice dismisses that member. The restart finds only the binding, so the letter may have left. To take it back then could give it to two members. |
 | `roles` 3500000550 | Known. On an image, a role's letter from before it goes to a member, and mail to that member in the lost branch fails early. |
 | `apps` 3500000126, 3500000160, 3500001265 | Known, by its signs. A node is half open after a wiped disk, and its page shows an erased message as unread. |
+| `flood` 3500000234 | Known, by its signs. An age is 4.7 s short of 200, after an old disk and a step of 105 s while half open. That is not traced either. |
