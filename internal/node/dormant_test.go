@@ -64,19 +64,25 @@ func TestCarriedMailPassesALetterForAMissingGuest(t *testing.T) {
 	})
 }
 
+// answerToHer has Ana write to home, and returns the answer.
+func (w guesthouse) answerToHer() mail.Offer {
+	answer := labelled("clinic", "answer", 0)
+	w.call(func(n *node.Node, now time.Duration, done func(error)) {
+		question := labelled("home", "question", 0)
+		question.FromPerson, question.Author, question.IdempotencyKey = "ana", earlierTray, "k"
+		n.Send(now, question, func(accepted mail.Accepted, err error) {
+			answer.Person, answer.ReplyTo = "ana", accepted.ID
+			done(err)
+		})
+	})
+	return answer
+}
+
 func TestAnAnswerToARenewedPersonWaitsAside(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := guesthouse{halfOpenTowns(t, seed)}
 		w.add(earlierTray)
-		answer := labelled("clinic", "answer", 0)
-		w.call(func(n *node.Node, now time.Duration, done func(error)) {
-			question := labelled("home", "question", 0)
-			question.FromPerson, question.Author, question.IdempotencyKey = "ana", earlierTray, "k"
-			n.Send(now, question, func(accepted mail.Accepted, err error) {
-				answer.Person, answer.ReplyTo = "ana", accepted.ID
-				done(err)
-			})
-		})
+		answer := w.answerToHer()
 		w.drownClinic("c3")
 		w.Run(5 * time.Second)
 		w.renew(0)
@@ -87,6 +93,43 @@ func TestAnAnswerToARenewedPersonWaitsAside(t *testing.T) {
 		w.becomesWhole("c3")
 		w.become(resumption, "delivered", id)
 		w.has("", "answer")
+	})
+}
+
+func TestRoomForOneLetterBringsBackNoneThatARenewedPersonCannotHave(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		for _, olderFirst := range []bool{true, false} {
+			w := guesthouse{halfOpenTowns(t, seed)}
+			w.add(earlierTray)
+			answer := w.answerToHer()
+			w.Run(5 * time.Second)
+			w.each(w.Kill, "clinic", "c3")
+			var waiting string
+			if olderFirst {
+				waiting = w.offer("older")
+				w.Run(10 * time.Second)
+				w.Pause("home") // so that both letters ask together
+			}
+			w.Wipe("clinic")
+			w.Start("clinic")
+			w.opensHalf("clinic")
+			w.Run(5 * time.Second)
+			if olderFirst {
+				w.renew(0)
+				w.Resume("home")
+			}
+			plain := w.offer("newer")
+			if !olderFirst {
+				waiting = w.accept(answer).ID
+				w.Run(5 * time.Second)
+				w.renew(0)
+				w.become(resumption, "delivered", plain)
+			}
+			w.become(resumption, "delivered", w.write(0, "for the desk")...)
+			w.become(0, "pending", waiting)
+			w.becomesWhole("c3")
+			w.become(resumption, "delivered", waiting, plain)
+		}
 	})
 }
 

@@ -6,6 +6,8 @@
 
 **Fix.** A dormant tray is shut like a full one. The sender cancels such a letter only if it holds up other mail, so one that is alone still waits. In a pouch, later mail passes it at once. A question to a half-open node has `reply_to`, in a field that earlier releases skip, so an answer stays aside.
 
-**Tests.** `TestACarriedLetterForAMissingGuestWaitsOnlyWhileItHoldsUpNothing`, `TestCarriedMailPassesALetterForAMissingGuest` and `TestAnAnswerToARenewedPersonWaitsAside`. `TestNoLetterIsShutOutForADormantPerson` demanded the block. Its successor checks that the letter is held, and shut out after 10 s and no sooner.
+The search then found letters that expired early (flood seed 3000000035). Room for a new letter had brought back the older ones of its siding, which a guessed renewal does not take. At a half-open node only room for the first now counts, and an answer asks for itself.
+
+**Tests.** `TestACarriedLetterForAMissingGuestWaitsOnlyWhileItHoldsUpNothing`, `TestCarriedMailPassesALetterForAMissingGuest`, `TestRoomForOneLetterBringsBackNoneThatARenewedPersonCannotHave` and `TestAnAnswerToARenewedPersonWaitsAside`. `TestNoLetterIsShutOutForADormantPerson` demanded the block. Its successor checks that the letter is held, and shut out after 10 s and no sooner.
 
 **Cost.** A letter that has left and holds up others expires early, as in 0.7. That is a known issue. Telling all senders on 0.7 that a renewed guest has no room would save their older letters, but give her none of their new ones.
