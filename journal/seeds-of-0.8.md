@@ -40,7 +40,7 @@ Each is an expected failure under an entry of the known issues.
 
 ## The last search
 
-These are the losses and wrong answers from seed 3500000000 on. Each is an expected failure too, and no judge was changed. Seeds that were only late were not studied.
+From seed 3500000000 on, `flood` 3500000938 found [a crash that is fixed](bugs/surveyed-letter-crashed-a-half-open-node.md). The other failures below are expected ones too, and no judge was changed. Seeds that were only late were not studied.
 
 | Seed | Cause, and why it stays |
 |---|---|
@@ -51,3 +51,4 @@ These are the losses and wrong answers from seed 3500000000 on. Each is an expec
 | `roles` 3500000550 | Known. On an image, a role's letter from before it goes to a member, and mail to that member in the lost branch fails early. |
 | `apps` 3500000126, 3500000160, 3500001265 | Known, by its signs. A node is half open after a wiped disk, and its page shows an erased message as unread. |
 | `flood` 3500000234 | Known, by its signs. An age is 4.7 s short of 200, after an old disk and a step of 105 s while half open. That is not traced either. |
+| `flood` 3500000292, 3500000567 | The refusals are true. The plot offers 10 MB to a disk of 8 MiB and counts on a reader, but these seeds draw no client. The judge knows a full disk only from a fault. |
