@@ -1,6 +1,6 @@
 # What the fixes of 0.8 cost
 
-Version 0.7 (bf5794b4) and e093bd00 took turns on a machine that ran nothing else, three times each. Later fixes were not timed.
+Version 0.7 (bf5794b4) and e093bd00 took turns on a machine that ran nothing else, three times each. Only the floods have the later fixes.
 
 ## The main job
 
@@ -11,6 +11,18 @@ These are storms of 1,000 real processes for 60 s (seeds 81101 to 81103). No run
 | p99, ms | 426, 365, 429 | 427, 371, 428 |
 | Processor time, ms a second | 2.87, 3.08, 2.89 | 2.97, 3.25, 2.89 |
 | A process, MiB | 5.2 to 5.3 | 5.4 |
+
+## Floods
+
+These are `shapes.py flood` with 1,000 real processes for 60 s (seeds 81201 to 81203). No run had a violation. Neither version meets the target of a p99 under 1 s, which is not traced.
+
+| | bf5794b4 | bde0a6ae |
+|---|---|---|
+| Delivered, of 4,573, 4,419 and 4,524 accepted | 4,288, 4,085, 4,194 | 4,286, 4,084, 4,195 |
+| p99, ms | 1,991, 1,986, 3,979 | 1,991, 2,069, 3,983 |
+| A process, MiB | 5.5 | 5.6 to 5.7 |
+
+The host was busy in the second run of bde0a6ae and the third of bf5794b4.
 
 ## One node
 
