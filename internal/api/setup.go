@@ -161,11 +161,16 @@ func (u setup) forget(*http.Request) (any, error) {
 	return done, nil
 }
 
-func (u setup) restore(r *http.Request) (any, error) {
+// readBackup returns a body that holds a node's key, unless the call came in the clear.
+func readBackup(r *http.Request) ([]byte, error) {
 	if inTheClear(r) {
 		return nil, errInTheClear
 	}
-	body, err := readBody(r, 2*folder.MaxText, tooLarge(2*folder.MaxText))
+	return readBody(r, 2*folder.MaxText, tooLarge(2*folder.MaxText))
+}
+
+func (u setup) restore(r *http.Request) (any, error) {
+	body, err := readBackup(r)
 	if err != nil {
 		return nil, err
 	}

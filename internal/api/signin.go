@@ -50,10 +50,7 @@ func (s *server) isDormantFor(c caller, call route) bool {
 // signIn is the way in for a home with no terminal, whose token is dormant. Nothing shows that token to be in force. But
 // whoever has the node's key could run the node on another machine anyway.
 func (s *server) signIn(r *http.Request) (any, error) {
-	if inTheClear(r) {
-		return nil, errInTheClear
-	}
-	body, err := readBody(r, 2*folder.MaxText, tooLarge(2*folder.MaxText))
+	body, err := readBackup(r)
 	if err != nil {
 		return nil, err
 	}
