@@ -61,6 +61,23 @@ func TestTheFloorAndTheUseOfAMedium(t *testing.T) {
 	})
 }
 
+func TestMailAcrossAThinLinkIsAlsoTimedFromTheEndOfItsOutage(t *testing.T) {
+	r := line(2)
+	r.link(0, 1, 5)
+	r.fault(5, scenario.Cut, 0)
+	r.outage(scenario.Cut, 1, 20, 60)
+	r.outage(scenario.Cut, 1, 63, 70)
+	r.send(1, 0, 1).deliver(1.1)
+	r.send(10, 0, 1).deliver(13)
+	r.send(17, 0, 1).deliver(74)
+	r.send(30, 1, 0).deliver(75)
+	got := r.expect(t).Thin
+	figures(t, map[string][2]*float64{
+		"with outages": {got.Crossing.P99Ms, new(57000.0)}, "count": {new(float64(got.SinceUp.Eligible)), new(3.0)},
+		"p50": {got.SinceUp.P50Ms, new(4000.0)}, "p99": {got.SinceUp.P99Ms, new(5000.0)},
+	})
+}
+
 func TestMailThatMustCrossAThinLinkIsTimedApart(t *testing.T) {
 	r := line(3)
 	r.link(0, 2, 5)

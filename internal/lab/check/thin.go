@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (j *judge) measureThin(eligible samples) {
 	by := groupsOf(j, eligible, func(row int) passage { return passages[row] })
 	t := &report.Thin{
 		Crossing:            groupsOf(j, eligible, func(row int) bool { return passages[row] >= firstMinute })[true],
-		CrossingFirstMinute: by[firstMinute], CrossingLater: by[later], Clear: by[clearPath],
+		CrossingFirstMinute: by[firstMinute], CrossingLater: by[later], Clear: by[clearPath], SinceUp: j.sinceUp(),
 	}
 	if j.r.Thin = t; len(j.h.Measures.Channels) == 0 {
 		return
@@ -50,6 +51,32 @@ func (j *judge) measureThin(eligible samples) {
 	}
 	t.All, t.Crossings = periods(all, allRoom), j.laterCrossings(channels, passages)
 	t.BytesPerCrossing = ratio(float64(t.All.Later.Mail.Bytes), float64(t.Crossings))
+}
+
+// sinceUp times the short letters that arrived by a thin link, from their offers or from the end of their last outage.
+func (j *judge) sinceUp() report.Group {
+	var all samples
+	for row, r := range j.s.Traffic {
+		arrived := j.messages[row].arrived
+		if arrived == forever || r.Bytes > eligibleBytes || !j.timed(r) {
+			continue
+		}
+		up := r.At
+		for at := r.At; at < arrived; {
+			joined, until := j.joined.state(r.From, r.To, at)
+			if at = until; !joined && until <= arrived {
+				up = until
+			}
+		}
+		if j.needsThin(row, up) && j.joined.throughout(r.From, r.To, up, up+onTimeWithin) {
+			all = append(all, sample{row, max(0, arrived-up)})
+		}
+	}
+	if len(all) == 0 {
+		return report.Group{}
+	}
+	slices.SortFunc(all, func(a, b sample) int { return cmp.Compare(a.delay, b.delay) })
+	return report.Group{Offered: len(all), Eligible: len(all), P50Ms: new(all.quantile(500)), P99Ms: new(all.quantile(990))}
 }
 
 func periods(air [3]report.Air, room [3]time.Duration) report.Periods {

@@ -21,6 +21,8 @@ const (
 	// A machine is sound if its commits took no longer than this on average, and its host took no more than this share of its cores.
 	soundCommit = 20 * time.Millisecond
 	soundStolen = 0.25
+
+	window = 10 * time.Second
 )
 
 type run struct {
@@ -43,6 +45,8 @@ func Tables(s *scenario.Scenario, h *history.History, r *report.Report) string {
 	x.letters(&b, "No thin link, both ends on sound machines", r.Waits, func(w report.Wait) bool { return !w.Thin && x.endsAreSound(w) })
 	x.letters(&b, "No thin link, an end on another", r.Waits, func(w report.Wait) bool { return !w.Thin && !x.endsAreSound(w) })
 	x.letters(&b, "Across a thin link", r.Waits, func(w report.Wait) bool { return w.Thin })
+
+	x.timeline(&b, r.Waits)
 
 	b.WriteString("\n| Phase, s | Pairs: count; p50, p90, p99 | Machines: half, 90%, last | Cores until the 90% | The last machine |\n|---|---|---|---|---|\n")
 	settles := map[int]time.Duration{}
@@ -99,6 +103,22 @@ func (x *run) letters(b *strings.Builder, name string, waits []report.Wait, want
 	fmt.Fprintf(b, "| %s | %d | %d | %d | %d | %d; %d |\n", name, len(waits), took(50), took(90), took(99), accepting(49, 51), accepting(99, 100))
 }
 
+// timeline follows the letters between sound machines, by the time of their offers.
+func (x *run) timeline(b *strings.Builder, waits []report.Wait) {
+	windows := map[time.Duration][]time.Duration{}
+	for _, w := range waits {
+		if from := x.s.Traffic[w.Row].At.Truncate(window); !w.Thin && x.endsAreSound(w) {
+			windows[from] = append(windows[from], w.Took)
+		}
+	}
+	b.WriteString("\n| From, s | Between sound machines: p50 and p99, ms | Cores |\n|---|---|---|\n")
+	for _, from := range slices.Sorted(maps.Keys(windows)) {
+		took := windows[from]
+		fmt.Fprintf(b, "| %.0f | %d, %d | %s |\n", from.Seconds(), took[place(len(took), 50)].Milliseconds(), took[place(len(took), 99)].Milliseconds(),
+			describe(x.cores(from, from+window-history.LoadStep, everyMachine)))
+	}
+}
+
 // place is that of the least of so many sorted values which at least that share of them do not exceed.
 func place(count, hundredths int) int { return (count*hundredths+99)/100 - 1 }
 
@@ -115,18 +135,25 @@ func (x *run) recoveries(b *strings.Builder, resumed []report.Wait) {
 		if float64(len(waits)) < leastShare*float64(len(resumed)) {
 			continue
 		}
-		finished := map[int]time.Duration{}
-		for _, w := range waits {
-			m := x.machineOf[x.s.Traffic[w.Row].From]
-			finished[m] = max(finished[m], w.Took-w.Parted)
+		name := fmt.Sprintf("Recovery at %.0f s", at.Seconds())
+		x.recovery(b, name, at, waits)
+		if sound := slices.DeleteFunc(waits, func(w report.Wait) bool { return !x.endsAreSound(w) }); len(sound) > 0 {
+			x.recovery(b, name+", between sound machines", at, sound)
 		}
-		took := func(hundredths int) string {
-			w := waits[place(len(waits), hundredths)]
-			return seconds(w.Took - w.Parted)
-		}
-		pairs := fmt.Sprintf("%d; %s, %s, %s", len(waits), took(50), took(90), took(99))
-		x.phase(b, fmt.Sprintf("Recovery at %.0f s", at.Seconds()), pairs, at, finished)
 	}
+}
+
+func (x *run) recovery(b *strings.Builder, name string, at time.Duration, waits []report.Wait) {
+	finished := map[int]time.Duration{}
+	for _, w := range waits {
+		m := x.machineOf[x.s.Traffic[w.Row].From]
+		finished[m] = max(finished[m], w.Took-w.Parted)
+	}
+	took := func(hundredths int) string {
+		w := waits[place(len(waits), hundredths)]
+		return seconds(w.Took - w.Parted)
+	}
+	x.phase(b, name, fmt.Sprintf("%d; %s, %s, %s", len(waits), took(50), took(90), took(99)), at, finished)
 }
 
 func (x *run) phase(b *strings.Builder, name, pairs string, from time.Duration, finished map[int]time.Duration) {

@@ -31,6 +31,7 @@ func TestTablesTellASlowMachineFromTheOthers(t *testing.T) {
 		"sound machines | 1 | 100 | 100 | 100 | 30; 30 |", "on another | 1 | 1000 | 1000 | 1000 | 900; 900 |", "Across a thin link | 1 | 3000 |",
 		"| Cold start |  | 9.0, never, never |", "| Recovery at 10 s | 2; 1.0, 7.0, 7.0 | 1.0, 7.0, 7.0 | nodes 20%, links 20%, stolen 20%, disk 10%, idle 30%;",
 		"queue 3.0 times", "1: 80% busy, 40% stolen, 500ms a commit", "1 of 2 machines",
+		"| 0 | 100, 100 |", "| Recovery at 10 s, between sound machines | 1; 1.0, 1.0, 1.0 | 1.0, 1.0, 1.0 |",
 	} {
 		if !strings.Contains(got, want) {
 			t.Errorf("no %q in\n%s", want, got)

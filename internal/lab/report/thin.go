@@ -122,6 +122,8 @@ type Thin struct {
 	CrossingFirstMinute Group `json:"crossing_first_minute"` // of that: within a minute of its last faster path
 	CrossingLater       Group `json:"crossing_later"`
 	Clear               Group `json:"clear"` // the mail that had a faster path
+	// SinceUp is the short mail that arrived by such a way, also after outages. Its delays count from when that way last came up.
+	SinceUp Group `json:"since_up"`
 	// BytesPerCrossing is the mail's bytes in All.Later, for each channel and each message that had to cross it then.
 	BytesPerCrossing *float64 `json:"bytes_per_crossing"`
 	Crossings        int      `json:"crossings"` // that are counted so
@@ -140,7 +142,8 @@ func (r *Report) ThinSummary() string {
 		return figure("%.0f%% busy", p.Use, 100) + figure(" (%.1f%% control)", p.ControlUse, 100)
 	}
 	later := t.All.Later
-	return summaryLine("Crossing", t.Crossing.delays(), labelled("first minute", t.CrossingFirstMinute.p99()), labelled("later", t.CrossingLater.p99())) +
+	return summaryLine("Crossing", t.Crossing.delays(), labelled("first minute", t.CrossingFirstMinute.p99()), labelled("later", t.CrossingLater.p99()),
+		labelled("since its way was up", t.SinceUp.p99())) +
 		summaryLine("Clear", t.Clear.delays()) +
 		summaryLine("Airtime", labelled("first minute", use(t.All.FirstMinute)), labelled("later", use(later)),
 			figure("%.0f bytes of mail a crossing", t.BytesPerCrossing, 1), some(int(later.Collided), "frames collided"), some(int(later.Dropped), "dropped"))
