@@ -183,5 +183,5 @@ func sayBulletin(b client.Bulletin, asJSON bool) error {
 	const indent = "    "
 	columns, _, _ := term.GetSize(int(os.Stdout.Fd()))
 	text := printable(strings.TrimRight(string(b.Body), "\r\n"), "\n"+indent)
-	return say("%s", wrap(fmt.Sprintf("%s (%s old, %s left) %s: %s", b.ID, ratedAge(b.AgeS, b.AgeIs), age(b.LeftS), b.From, text), columns, indent))
+	return say("%s", wrap(fmt.Sprintf("%s (%s old, %s left) %s: %s", b.ID, ratedAge(b.AgeS, b.AgeIs), timeLeft(b.LeftS), b.From, text), columns, indent))
 }

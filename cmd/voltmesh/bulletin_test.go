@@ -62,7 +62,8 @@ func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
 	office.kill()
 	home.start()
 	home.expectBulletins("leave the shore", "boil\x1b water")
-	if shown := home.do("bulletins"); !strings.HasPrefix(shown, first) || !strings.HasSuffix(shown, `47 h left) office: boil\x1b water`) {
+	if shown := home.do("bulletins"); !strings.HasPrefix(shown, first) || !strings.Contains(shown, " 47 h ") ||
+		!strings.HasSuffix(shown, ` min left) office: boil\x1b water`) {
 		t.Error(shown)
 	}
 

@@ -70,6 +70,7 @@ func enrollOne(dir, text string, replace bool, code codeFlags) error {
 	note("Enrolled %s in %s. Give this certificate to that node's page, or to \"voltmesh join\".", request.Name(), m.Network)
 	if replace {
 		note(`The old keys are out once the new node reaches a friend, or any node is given this certificate with "voltmesh announce".`)
+		note(`Their bulletins end then, and the new keys have no rights until "voltmesh network allow" gives them.`)
 	}
 	return code.say(m, identity.PageOf(text))
 }

@@ -46,6 +46,9 @@ func TestARoleRemembersItsFormerMembers(t *testing.T) {
 	if list := authority.do("network", "role"); list != "Mail to nurse goes to home-2, or else home-1" {
 		t.Error(list)
 	}
+	authority.refuses("nurse is a role", "network", "revoke", "nurse")
+	authority.refuses("nurse is a role", "network", "allow", "nurse", "--bulletins")
+	authority.refuses("nurse is a role", "network", "role", "doctor", "nurse")
 	authority.do(role(homes[4:12]...)...)
 	authority.refuses("counting its former ones", role("home-3", "home-12")...)
 	authority.do("network", "revoke", "home-0")

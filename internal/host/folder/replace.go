@@ -47,6 +47,8 @@ func (a authority) history(name identity.Name) ([]identity.Notice, error) {
 	}
 	first, damage := identity.ParseMembership(text)
 	switch {
+	case err != nil && a.hasRole(name):
+		return nil, fmt.Errorf("%s is a role, and this takes the name of a node", name)
 	case err != nil || damage == nil && first.Certificate.Name != name:
 		return nil, fmt.Errorf(`the name %s has not been given: "voltmesh network list" prints those that have. `+
 			`If a volunteer has given it, first take in her list with --import`, name)

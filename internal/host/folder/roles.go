@@ -73,6 +73,15 @@ func (a authority) checkMembers(members []identity.Name) error {
 	return nil
 }
 
+func (a authority) hasRole(name identity.Name) bool {
+	decrees, err := a.decrees()
+	if err != nil {
+		return false
+	}
+	_, is := decrees.Role(name)
+	return is
+}
+
 func (a authority) hasRevoked(name identity.Name) bool {
 	history, err := a.history(name)
 	return err == nil && history[len(history)-1].Revokes()
