@@ -324,3 +324,28 @@ func TestAMemberThatMissedTheRollCallShowsTheImageOnceItIsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestALetterToARoleOnAnImageFailsNoMailToAMemberThatItNeverReached(t *testing.T) {
+	for seed := range uint64(3) {
+		net := townOfClinics(t, sim.Options{Seed: seed, Check: true}, 5*ms, 10_000)
+		net.IgnoreOutcomes("home")
+		appoint(t, net, 1, identity.Role{Members: nurses})
+		toEach(net.Kill, "first", "mast")
+		net.Run(10 * time.Second)
+		net.Snapshot("home")
+		answer := net.Send("home", offer("first", 10))
+		net.Run(10 * time.Second)
+		toEach(net.Kill, "home", "hub")
+		net.RollbackImage("home")
+		toEach(net.Start, "mast", "home")
+		net.Run(time.Minute)
+		net.Send("home", toNurse("")) // it stands in the first member's queue for a moment
+		net.Run(time.Minute)
+		net.Start("hub")
+		net.Run(time.Minute)
+		net.Start("first")
+		if net.Run(time.Minute); !slices.Equal(idsAt(net, "first"), []string{answer.ID}) || len(net.Inbox("second")) != 1 {
+			t.Errorf("seed %d: it is %+v, and the members have %d letters", seed, stateAtHome(net, answer.ID), lettersAtClinics(net))
+		}
+	}
+}

@@ -266,3 +266,30 @@ func TestALetterThatHasLongWaitedGoesSoonAfterAMemberCanTakeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALetterThatTheOutboxGivesToItsRoleGoesToNoDismissedMemberAfterACrash(t *testing.T) {
+	undecided := 0
+	for hangsAfter := time.Duration(0); hangsAfter < 60*ms; hangsAfter += 2 * ms {
+		net := townWithNurse(t, 0)
+		toEach(net.Kill, "second", "third")
+		answer := net.Send("home", toNurse(""))
+		net.Run(hangsAfter)
+		net.SetDiskHung("home", true)
+		net.Run(time.Second)
+		net.Kill("first")
+		appoint(t, net, 2, identity.Role{Members: []identity.Name{"second"}, Former: []identity.Name{"first", "third"}})
+		waits, state := waitsAtHome(net), stateAtHome(net, answer.ID)
+		net.Kill("home")
+		net.SetDiskHung("home", false)
+		toEach(net.Start, "home", "first", "second")
+		net.Run(time.Minute)
+		if slices.Contains(waits, mail.ForCopies) {
+			undecided++
+		} else if len(waits) > 0 && state.ServedBy == "" && len(net.Inbox("first")) > 0 {
+			t.Errorf("the disk hung after %s: the letter was with no member and waited for %v, but the dismissed one has it", hangsAfter, waits)
+		}
+	}
+	if undecided == 0 {
+		t.Error("the disk never hung as the letter was about to leave")
+	}
+}
