@@ -198,3 +198,37 @@ func TestAReaderThatMovedOnBothBranchesOfAForkGetsNothingAgain(t *testing.T) {
 		t.Errorf("the readers are %+v", w.readerStates())
 	}
 }
+
+func TestAReaderThatWasAddedAgainGetsNothingThatItAcknowledgedOnAnImage(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ addedAgain, restarts bool }{{true, false}, {true, true}, {false, false}} {
+		w := twoTowns(t, 1, 3, 100_000)
+		w.addReader("pager")
+		w.addReader("archive")
+		w.become(resumption, "delivered", w.write(0, "m1", "m2", "m3")...)
+		w.Kill("c3")
+		w.Snapshot("clinic")
+		if w.removeReader("pager"); c.addedAgain {
+			w.addReader("pager")
+		}
+		w.each(w.Kill, "c1", "c2", "clinic")
+		w.RollbackImage("clinic")
+		w.each(w.Start, "c3", "clinic")
+		w.opens("clinic")
+		if w.takes("pager", 2); c.restarts {
+			w.lose("clinic")
+		}
+		w.each(w.Start, "c1", "c2")
+		if w.Run(resumption); !c.addedAgain {
+			if states := w.readerStates(); len(states) != 1 {
+				t.Errorf("the readers are %+v", states)
+			}
+			continue
+		}
+		w.takesJust("pager", "m3")
+		w.removeReader("pager")
+		w.addReader("pager")
+		w.lose("clinic")
+		w.takesJust("pager", "m1", "m2", "m3")
+	}
+}
