@@ -1,6 +1,6 @@
 package disk
 
-// Syncs is how many syncs the real store usually makes for a write, one after another. The simulator charges for as
+// Syncs is how many syncs the real store usually makes for a write on an idle disk, one after another. The simulator charges for as
 // many, and a test of the store keeps the two alike. It leaves out the one more that begins or frees a segment.
 func (w Write) Syncs() int {
 	switch {

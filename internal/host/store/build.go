@@ -22,7 +22,7 @@ func Build(nodeDir string, builder identity.Certificate, suspect bool, fill func
 		return explain(err)
 	}
 	defer os.RemoveAll(aside)
-	s := newStore(files{dir: aside}, Events{})
+	s := newStore(files{dir: aside, arrears: newArrears()}, Events{})
 	err := fill(func(name string, records ...[]byte) error {
 		if _, err := check(name, disk.Write{Append: records}); err != nil {
 			return err

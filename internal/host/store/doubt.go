@@ -70,6 +70,9 @@ func (s *Store) mend(v *survey) error {
 			}
 		}
 	}
+	if err := v.emptyShared(); err != nil {
+		return err
+	}
 	if err := s.files.syncDir(s.files.dir); err != nil {
 		return err
 	} else if folder.GaveUp(s.files.dir) {
@@ -153,7 +156,9 @@ func (v *survey) onDisk(end end) (next uint64) {
 	}
 	err = errors.Join(file.Sync(), v.files.syncDir(v.files.dir), dropCache(file.File))
 	if file.Close(); err == nil {
-		v.scan(&end.segment, func(r label, _ int64) { // an error only ends the proof
+		bare := &survey{files: v.files}
+		bare.files.arrears = nil                         // that sync says nothing of a shared file
+		bare.scan(&end.segment, func(r label, _ int64) { // an error only ends the proof
 			if r.index == next {
 				next++
 			}

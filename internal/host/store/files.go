@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ type files struct {
 	dir          string
 	spoiledHeads int      // see findHeads
 	unreadHeads  []string // the one that it has just passed over, if that may be sound
+	arrears      *arrears // may be nil
 	hooks
 }
 
@@ -70,7 +72,24 @@ func (f file) Close() error {
 	return f.File.Close()
 }
 
+// ReadAt shows a segment with its arrears. It takes those first, as they may be paid during the read.
 func (f file) ReadAt(b []byte, offset int64) (int, error) {
+	_, patches := f.files.arrears.find(filepath.Base(f.Name()))
+	n, err := f.readAt(b, offset)
+	overlay(b[:n], offset, patches)
+	return n, err
+}
+
+func (f files) readAll(name string) ([]byte, error) {
+	file, err := f.openToRead(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+}
+
+func (f file) readAt(b []byte, offset int64) (int, error) {
 	if f.files.reading != nil {
 		if n, err := f.files.reading(f.Name(), offset, len(b)); err != nil {
 			n, _ = f.File.ReadAt(b[:n], offset)

@@ -120,6 +120,6 @@ func (f files) nameOwner(name string) error {
 
 // NameOwner is for a store that was [disk.Origin.Unproven], once its node has opened its mail. Any goroutine may call it.
 func (s *Store) NameOwner(owner identity.Certificate) error {
-	s.heads.overwrite(s.heads.mark, 1+maxLogs, []byte{markEnd}, false) // only a help
+	s.heads.overwrite(s.heads.mark, map[int][]byte{1 + maxLogs: {markEnd}}, false) // only a help
 	return s.files.nameOwner(folder.OwnerFile(owner.Name, owner.Keys))
 }

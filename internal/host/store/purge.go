@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"io"
 	"iter"
-	"math"
 	"os"
 	"slices"
 
@@ -30,9 +28,14 @@ func (s *Store) purge(l log, replace map[uint64][]byte) (log, error) {
 	if s.secure() != nil || s.replaced() { // the next append reports that
 		return l, nil
 	}
+	if l.name != disk.Own {
+		if err := s.retireShared(); err != nil {
+			return l, err
+		}
+	}
 	s.space.sweep()
 	s.space.stock.scrub()
-	s.dropPurgeFiles()
+	s.files.dropPurgeFiles()
 	touched := map[string]bool{}
 	for index := range replace {
 		if l.has(index) {
@@ -71,9 +74,9 @@ func (s *Store) Unpurged() bool {
 
 // rewrite borrows little of the reserve at first, since that may not come back.
 func (s *Store) rewrite(seg segment, image []byte) error {
-	err := s.space.with(0, func() error { return s.writePurged(image, os.O_CREATE|os.O_TRUNC) })
+	err := s.space.with(0, func() error { return s.files.writePurged(image, os.O_CREATE|os.O_TRUNC) })
 	if err == nil {
-		return s.succeed(seg)
+		return s.files.succeed(seg.name)
 	} else if !full(err) {
 		return err
 	}
@@ -86,12 +89,12 @@ func (s *Store) rewrite(seg segment, image []byte) error {
 }
 
 // succeed gives the successor its segment's name.
-func (s *Store) succeed(seg segment) error {
-	if err := s.files.rename(s.files.path(purgeFile), s.files.path(seg.name)); err != nil && exists(s.files.path(purgeFile)) {
-		s.dropPurgeFiles()
+func (f files) succeed(segment string) error {
+	if err := f.rename(f.path(purgeFile), f.path(segment)); err != nil && exists(f.path(purgeFile)) {
+		f.dropPurgeFiles()
 		return err
 	}
-	return inDoubt(s.files.syncDir(s.files.dir)) // an append could go to a file that a power cut takes back
+	return inDoubt(f.syncDir(f.dir)) // an append could go to a file that a power cut takes back
 }
 
 // rewriteFromStock swaps a segment with a file of the stock, for a disk that gives no freed block back.
@@ -101,11 +104,11 @@ func (s *Store) rewriteFromStock(seg segment, image []byte) error {
 		err = s.space.stock.take(s.files.path(purgeFile), int64(len(image)), 0)
 	}
 	if err == nil {
-		err = s.writePurged(image, 0)
+		err = s.files.writePurged(image, 0)
 	}
 	if err != nil {
-		s.dropPurgeFiles()
-	} else if err = s.succeed(seg); err == nil {
+		s.files.dropPurgeFiles()
+	} else if err = s.files.succeed(seg.name); err == nil {
 		s.space.retire(s.files.path(formerFile))
 		s.space.stock.scrub()
 	}
@@ -128,32 +131,27 @@ func (s *Store) rewriteThroughReserve(seg segment, image []byte) error {
 	return err
 }
 
-func (s *Store) dropPurgeFiles() {
-	s.files.remove(s.files.path(purgeFile))
-	s.files.remove(s.files.path(formerFile))
+func (f files) dropPurgeFiles() {
+	f.remove(f.path(purgeFile))
+	f.remove(f.path(formerFile))
 }
 
-func (s *Store) writePurged(image []byte, flags int) error {
-	file, err := s.files.open(s.files.path(purgeFile), flags)
+func (f files) writePurged(image []byte, flags int) error {
+	file, err := f.open(f.path(purgeFile), flags)
 	if err == nil {
 		err = writeAndSync(file, image)
 		file.Close()
 	}
 	if err != nil {
-		s.files.remove(s.files.path(purgeFile))
+		f.remove(f.path(purgeFile))
 	}
 	return err
 }
 
 // purged returns a segment's new bytes, or nil if it needs none or cannot be read.
 func (s *Store) purged(seg segment, first uint64, replace map[uint64][]byte) []byte {
-	file, err := s.files.openToRead(s.files.path(seg.name))
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
 	dropped := func(index uint64) bool { return index < first && !s.unread.has(seg.name, index) }
-	image, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+	image, err := s.files.readAll(seg.name)
 	if err != nil || !seg.replaceIn(image, dropped, replace) {
 		return nil
 	}

@@ -144,3 +144,30 @@ func (c *cursor) close() {
 	}
 	c.file, c.name = file{}, ""
 }
+
+// eachRecord shows visit the whole records of a file in a segment's format. A part that cannot be read gives errUnread in the end.
+func (f files) eachRecord(name string, scanner *scanner, visit func(l label, record []byte)) error {
+	file, err := f.openToRead(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	for scanner.start(file, segment{name: name, size: info.Size()}, 0); ; {
+		l, _, err := scanner.next()
+		switch {
+		case err == io.EOF && scanner.unreadable:
+			return errUnread
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		}
+		if record := make([]byte, l.size); scanner.whole(l, record) {
+			visit(l, record)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -113,24 +112,8 @@ func (s *Store) mayDrop(log string) bool { return s.unread.of(log) == nil || s.n
 // reread returns those of a segment's unread records that can be read now, and the ones that are left.
 func (s *Store) reread(name string) (records [][]byte, left unreadRecords) {
 	left = unreadRecords{name: s.unread[name]}
-	file, err := s.files.openToRead(s.files.path(name))
-	if err != nil {
-		return nil, left
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, left
-	}
-	var scanner scanner
-	for scanner.start(file, segment{name: name, size: info.Size()}, 0); ; {
-		l, _, err := scanner.next()
-		if err == io.EOF && !scanner.unreadable {
-			return records, nil
-		} else if err != nil {
-			return records, left
-		}
-		if record := make([]byte, l.size); scanner.whole(l, record) && left.has(name, l.index) {
+	err := s.files.eachRecord(name, new(scanner), func(l label, record []byte) {
+		if left.has(name, l.index) {
 			holes := left[name]
 			records, left = append(records, record), unreadRecords{}
 			for _, h := range holes {
@@ -138,7 +121,11 @@ func (s *Store) reread(name string) (records [][]byte, left unreadRecords) {
 				left.add(name, hole{max(h.first, l.index+1), h.next})
 			}
 		}
+	})
+	if err == nil {
+		return records, nil
 	}
+	return records, left
 }
 
 // hasRoomFor leaves the reserve alone.

@@ -150,7 +150,7 @@ func (s *sink) Write(b []byte) (n int, err error) {
 	if keep := int(s.offset % sectorSize); keep <= len(fresh) {
 		s.partial = slices.Clone(fresh[len(fresh)-keep:])
 	} else {
-		s.partial = slices.Concat(s.partial, fresh)
+		s.partial = slices.Concat(s.partial[max(0, len(s.partial)+len(fresh)-keep):], fresh)
 	}
 	return len(b), err
 }

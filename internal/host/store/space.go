@@ -111,6 +111,13 @@ func (s *space) step(small bool) int64 {
 	return max(s.segment/stepsInSegment/s.block, 1) * s.block
 }
 
+// ample reports whether the disk is far from full.
+func (s *space) ample() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.free >= 2*s.reserve && !s.hoarding.Load()
+}
+
 // segmentFor is the size of a log's segments. Those of friends are small while the reserve is in use, since each
 // friend may keep a whole one of dropped records.
 // On a tiny disk the node's own are larger, or the ends of their last blocks would take too much of it.
@@ -261,6 +268,7 @@ func (s *space) sweep() (err error) {
 	s.mu.Unlock()
 	swept := len(dead)
 	dead = slices.DeleteFunc(dead, func(seg segment) bool {
+		s.files.arrears.forgive(seg.name)
 		failure := s.retire(s.files.path(seg.name))
 		err = errors.Join(err, failure)
 		return failure == nil

@@ -71,6 +71,8 @@ type Store struct {
 	writer  writer
 	herald  herald
 	turns   turns
+	rounds  *rounds
+	shared  shared
 	broken  atomic.Bool
 	writing sync.WaitGroup
 }
@@ -161,14 +163,14 @@ func (s *Store) Commit(name string, w disk.Write) {
 	if s.inFlight[name] != nil {
 		panic("store: a write is already in flight")
 	}
-	r, before := &result{added: w.Append}, s.log(name)
+	r, before, busy := &result{added: w.Append}, s.log(name), len(s.inFlight) > 0
 	if s.inFlight[name] = r; w.Replace != nil {
 		s.recent = recent{}
 	}
 	s.writing.Add(1)
 	s.writer.start(func() {
 		began := time.Now()
-		r.log, r.dead, r.err = s.write(before, w)
+		r.log, r.dead, r.err = s.write(before, w, busy)
 		r.took = time.Since(began)
 		r.grown = r.log.blocks(s.space.block) - before.blocks(s.space.block)
 		s.writing.Done()

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/lab/draw"
 )
 
@@ -29,6 +28,7 @@ type Disks struct {
 type drive struct {
 	free   time.Duration // when it has made the syncs that it was given
 	stalls *stalls       // nil if it has none
+	flash  *flash        // with Disks.Sync
 }
 
 // stalls are the times in which a disk ends no sync. They are drawn as time passes.
@@ -50,14 +50,10 @@ func (s *stalls) after(at time.Duration) time.Duration {
 	return s.to
 }
 
-// writeEnds gives the station's disk a write, and returns when its first sync is done, and when all of it.
-func (s *station) writeEnds(w disk.Write) (written, ends time.Duration) {
+// writeEnds gives a write to a disk with no time for a sync, and returns when its first sync is done, and when all of it.
+func (s *station) writeEnds() (written, ends time.Duration) {
 	d := &s.drive
 	written, ends = s.shard.now+syncTime/2, s.shard.now+syncTime
-	if sync := s.net.options.Disks.Sync; sync > 0 {
-		begins := max(s.shard.now+leastSleep, d.free)
-		written, ends = begins+time.Duration(min(1, w.Syncs()))*sync, begins+time.Duration(w.Syncs())*sync
-	}
 	if d.stalls != nil {
 		written = d.stalls.after(max(written, d.free))
 		ends = d.stalls.after(max(ends, written))

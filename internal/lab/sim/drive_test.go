@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,21 +11,42 @@ import (
 	"harborline.example/voltmesh/internal/lab/report"
 )
 
-func TestADiskMakesOneSyncAtATime(t *testing.T) {
-	const sync = 20 * time.Millisecond
-	w := disk.Write{Append: [][]byte{{1}}}
-	s := &station{shard: &shard{now: time.Second}, net: &Network{options: Options{Disks: Disks{Sync: sync}}}}
-	ends := func() time.Duration { _, at := s.writeEnds(w); return at }
-	first, second, each := ends(), ends(), time.Duration(w.Syncs())*sync
-	if (first-time.Second).Round(time.Millisecond) != each || second-first != each {
-		t.Errorf("two writes at 1 s ended at %v and %v", first, second)
+// endsOf gives a disk writes to those logs at one moment, and returns after how many syncs each has ended.
+func endsOf(s *station, logs ...string) (ends []int) {
+	began, sync := s.shard.now, s.net.options.Disks.Sync
+	for _, log := range logs {
+		s.beginSyncs(log, disk.Write{Append: [][]byte{{1}}})
 	}
-	if written, third := s.writeEnds(w); written != second+sync || third != second+each {
-		t.Errorf("a third had its syncs at %v and %v", written, third)
+	for len(ends) < len(logs) {
+		e := s.shard.agenda.pop()
+		if s.shard.now = e.at; e.event.kind == diskMoves {
+			e.event.act()
+		} else if !e.event.first {
+			ends = append(ends, int((e.at-began+sync/2)/sync))
+		}
+	}
+	return ends
+}
+
+// The store's TestAllThatWaitsForASlowDiskSharesItsSyncs has the same writes.
+func TestADiskMakesOneSyncAtATimeAndSharesThemAsTheStoreDoes(t *testing.T) {
+	s := &station{shard: &shard{now: time.Second}, net: &Network{options: Options{Disks: Disks{Sync: 20 * time.Millisecond}}}}
+	logs := []string{disk.Own, "a", "b", "c", "d"}
+	if ends := endsOf(s, logs...); !slices.Equal(ends, []int{6, 7, 7, 7, 7}) {
+		t.Error("writes that begin their segments ended after", ends)
+	}
+	if ends := endsOf(s, "a"); ends[0] != 2 {
+		t.Error("a lone write ended after", ends)
+	}
+	endsOf(s, "a", "b") // begins the shared file
+	if ends := endsOf(s, logs...); !slices.Equal(ends, []int{3, 3, 5, 5, 5}) {
+		t.Error("writes that came together ended after", ends)
 	}
 	s.net.options.Disks = Disks{}
-	if first, second := ends(), ends(); first != time.Second+syncTime || second != first {
-		t.Errorf("by default, they ended at %v and %v", first, second)
+	if _, first := s.writeEnds(); first != s.shard.now+syncTime {
+		t.Error("by default, one ended at", first)
+	} else if _, second := s.writeEnds(); second != first {
+		t.Error("by default, a second ended at", second)
 	}
 }
 

@@ -17,6 +17,7 @@ const (
 	clientActs
 	turnComes
 	airChanges
+	diskMoves
 )
 
 // An event is something that will happen to one station.
@@ -32,7 +33,7 @@ type event struct {
 	boot   uint32        // syncEnds: the boot that began the sync
 	log    string        // syncEnds
 	first  bool          // syncEnds: the write has another sync to come
-	act    func()        // clientActs and airChanges
+	act    func()        // clientActs, airChanges and diskMoves
 }
 
 // due places an event in the one order that all events have. The rank is made of the index of the station that

@@ -28,10 +28,9 @@ func (s *station) tap(h node.Hop) {
 	}
 }
 
-func (s *station) tapSync(ends time.Duration) {
+func (s *station) tapSync(began, ends time.Duration) {
 	if p := s.net.play; p != nil && s.net.options.FollowAll {
-		at := s.shard.now - p.origin
-		s.shard.syncs = append(s.shard.syncs, breakdown.Sync{Node: s.index, Began: at, Ended: ends - p.origin})
+		s.shard.syncs = append(s.shard.syncs, breakdown.Sync{Node: s.index, Began: began - p.origin, Ended: ends - p.origin})
 	}
 }
 

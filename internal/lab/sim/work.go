@@ -3,7 +3,6 @@ package sim
 import (
 	"strings"
 
-	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/lab/history"
 	"harborline.example/voltmesh/internal/lab/report"
 )
@@ -38,10 +37,9 @@ func (w *work) send(spent report.Bytes) {
 	}
 }
 
-func (w *work) commit(write disk.Write) {
+func (w *work) commit() {
 	w.act()
 	w.commits++
-	w.syncs += uint64(write.Syncs())
 }
 
 func (w *work) addTo(counts map[string]float64) {

@@ -1,0 +1,198 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/voltmesh/internal/disk"
+)
+
+func (r *rig) sharedFiles() []string {
+	paths, err := filepath.Glob(r.files.path(sharedPrefix + "*"))
+	must(r.t, err)
+	return paths
+}
+
+// owing returns a store in which only a shared file has the clinic's second record.
+func owing(t *testing.T) *rig {
+	r := &rig{t: t, node: newNode(t)}
+	r.reopen().add(disk.Own, []byte("own"))
+	r.add("clinic", []byte("first"))
+	r.busy = true
+	r.add("clinic", []byte("second"))
+	if segment, _ := os.ReadFile(r.segments("clinic")[0]); bytes.Contains(segment, []byte("second")) || len(r.sharedFiles()) != 1 {
+		t.Fatal("the write was not shared")
+	}
+	return r
+}
+
+func (r *rig) expectSecond() {
+	r.t.Helper()
+	if r.expect(trusted); string(r.Read("clinic", 2)) != "second" || r.Damage() != "" {
+		r.t.Fatal(contentOf(r, "clinic"), r.Damage())
+	}
+}
+
+func TestAllThatWaitsForASlowDiskSharesItsSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncs atomic.Int64
+		var slow atomic.Bool
+		card := make(chan bool, 1)
+		r := (&rig{t: t, node: newNode(t), before: func(step, _ string) error {
+			if strings.HasPrefix(step, "sync") && slow.Load() {
+				card <- true
+				time.Sleep(time.Second)
+				syncs.Add(1)
+				<-card
+			}
+			return nil
+		}}).reopen()
+		logs := []string{disk.Own}
+		for i := range 30 {
+			logs = append(logs, fmt.Sprint("friend-", i))
+		}
+		for _, log := range logs {
+			r.add(log, numbered(1, 100)...)
+		}
+		r.busy = true
+		r.add(logs[1], numbered(1, 100)...) // begins the shared file
+		slow.Store(true)
+		began := time.Now()
+		for _, log := range logs {
+			r.Commit(log, disk.Write{Append: numbered(2, 300)})
+			synctest.Wait()
+		}
+		for range logs {
+			must(t, r.Settle(<-r.finished))
+		}
+		// The own records, the first friend's, and their heads. Then all other friends' records, and their heads.
+		if took := time.Since(began); syncs.Load() != 5 || took != 5*time.Second {
+			t.Errorf("%d writes took %d syncs and %v", len(logs), syncs.Load(), took)
+		}
+	})
+}
+
+func TestLogsThatAreWrittenAllAtOnceReadAsWritten(t *testing.T) {
+	t.Parallel()
+	r := (&rig{t: t, node: newNode(t), segment: 64 << 10}).reopen()
+	random, want := rand.New(rand.NewPCG(1, 2)), new(disk.Memory)
+	write := func(log string) {
+		w := anyWrite(random, r, log)
+		for i, record := range w.Append {
+			w.Append[i] = record[:1+(len(record)-1)%900]
+		}
+		if w.Erase && random.IntN(20) > 0 {
+			w = disk.Write{Append: numbered(1, 9)}
+		}
+		want.Commit(log, w)
+		r.Commit(log, w)
+	}
+	logs := append([]string{"a", "b", "c", "d"}, logNames...)
+	for _, log := range logs {
+		write(log)
+	}
+	for left := 1500; left > -len(logs); left-- {
+		log := <-r.finished
+		must(t, r.Settle(log))
+		want.Complete(log)
+		other := logs[random.IntN(len(logs))]
+		if first, next := want.Span(other); first < next && !bytes.Equal(r.Read(other, next-1), want.Read(other, next-1)) {
+			t.Fatal(other, "has another last record", r.Damage())
+		}
+		if left > 0 {
+			write(log)
+		}
+	}
+	same(t, r, want)
+	if r.space.tidying.Wait(); len(r.sharedFiles()) > 1 {
+		t.Error("shared files pile up:", r.sharedFiles())
+	}
+	r.reopen().expect(trusted)
+	if same(t, r, want); r.sharedFiles() != nil || r.Damage() != "" {
+		t.Error(r.sharedFiles(), r.Damage())
+	}
+}
+
+func TestAStoreThatCannotBeWrittenShowsWhatASharedFileHas(t *testing.T) {
+	t.Parallel()
+	r := owing(t)
+	r.before = func(string, string) error { return syscall.EROFS }
+	r.reopen().expectSecond()
+	r.before = nil
+	r.reopen().expectSecond()
+	r.reopen().expectSecond()
+}
+
+func TestTheLossOfASharedFileIsNoticed(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []func(path string){func(path string) { os.Remove(path) }, func(path string) { edit(t, path, flip(-1)) }} {
+		r := owing(t)
+		harm(r.sharedFiles()[0])
+		if r.reopen().expect(trusted); r.Read("clinic", 2) != nil || r.Damage() == "" {
+			t.Error(contentOf(r, "clinic"), r.Damage())
+		}
+	}
+}
+
+func TestArrearsOfASegmentOnADeadSectorGoIntoACopy(t *testing.T) {
+	t.Parallel()
+	r := owing(t)
+	dead, err := os.Stat(r.segments("clinic")[0])
+	must(t, err)
+	r.before = func(step, path string) error {
+		if info, err := os.Stat(path); err == nil && step == "write" && os.SameFile(info, dead) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	r.reopen().add("clinic", []byte("third"))
+	r.reopen().expectSecond()
+}
+
+func TestAWriteThatTheSharedFileRefusesHasASyncOfItsOwn(t *testing.T) {
+	t.Parallel()
+	r := owing(t)
+	r.files.before = func(step, path string) error {
+		if step == "write" && strings.Contains(path, sharedPrefix) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	r.add("clinic", []byte("third"))
+	if r.reopen().expectSecond(); string(r.Read("clinic", 3)) != "third" {
+		t.Error(contentOf(r, "clinic"))
+	}
+}
+
+func TestNoSharedFileHasTheOwnLogOrOneThatIsErased(t *testing.T) {
+	t.Parallel()
+	r := owing(t)
+	r.add(disk.Own, []byte("plain text"))
+	if file, _ := os.ReadFile(r.sharedFiles()[0]); bytes.Contains(file, []byte("plain text")) {
+		t.Error("it has the own log's record")
+	}
+	if must(t, r.do("clinic", disk.Write{Erase: true})); r.sharedFiles() != nil {
+		t.Error("it has outlived an erasure")
+	}
+}
+
+func FuzzEntry(f *testing.F) {
+	f.Add(entry{segment: segmentName("clinic", 0, 1), patch: patch{700, []byte("bytes")}}.encode())
+	f.Fuzz(func(t *testing.T, record []byte) {
+		if e, ok := decodeEntry(record); ok {
+			overlay(make([]byte, 1000), 100, []patch{e.patch})
+			if again, _ := decodeEntry(e.encode()); again.at != e.at || !bytes.Equal(again.bytes, e.bytes) || filepath.Base(e.segment) != again.segment {
+				t.Fatal(e, again)
+			}
+		}
+	})
+}
