@@ -34,5 +34,5 @@ func (r *Rounds[Write]) Begin() (step Step, writes []Write) {
 	return r.last, nil
 }
 
-// End comes once the writes of that sync have joined their next step, if they have one.
+// End comes once the writes of that sync have joined their next step, or the node has heard of their end.
 func (r *Rounds[Write]) End() { r.running = false }

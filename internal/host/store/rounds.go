@@ -1,28 +1,36 @@
 package store
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 )
 
 // rounds run [disk.Rounds] on the writes' own goroutines. Whoever finds a sync due makes it for all.
+//
+// The next sync waits a moment for what the last one sets off: the heads of its records, or the writes that the node
+// begins when it hears that others have ended. Those would otherwise just miss it, and wait for a whole further commit.
 type rounds struct {
 	sync [2]func([]*seat) error // by step
 
-	mu      sync.Mutex
-	changed sync.Cond
-	order   disk.Rounds[*seat]
-	awaited int // the seats whose records the last sync took, and whose heads have yet to come
+	mu       sync.Mutex
+	changed  sync.Cond
+	order    disk.Rounds[*seat]
+	awaited  []*seat
+	patience time.Duration // for those, once another waits
+	overdue  *time.Timer
 }
 
 // A seat is one write's place in the rounds.
 type seat struct {
+	busy  bool  // another write was in flight as it began
 	entry entry // for disk.Records
 	head  head  // for disk.Heads
 
-	done, awaited bool
-	err           error
+	done bool
+	err  error
 }
 
 func newRounds(records, heads func([]*seat) error) *rounds {
@@ -31,50 +39,70 @@ func newRounds(records, heads func([]*seat) error) *rounds {
 	return r
 }
 
-// wait returns the result of the step's next sync. The caller must leave in the end.
+// expect is for a write that is about to begin.
+func (r *rounds) expect(s *seat) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.awaited) > 0 {
+		r.awaited = append(r.awaited, s)
+	}
+}
+
+// pass lets the next sync go without a write.
+func (r *rounds) pass(s *seat) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.release(func(other *seat) bool { return other == s })
+}
+
+// wait returns the result of the step's next sync.
 func (r *rounds) wait(step disk.Step, s *seat) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.order.Join(step, s)
-	r.release(s)
+	r.release(func(other *seat) bool { return other == s })
 	for s.done = false; !s.done; {
 		if step, seats := r.order.Begin(); seats != nil {
 			r.lead(step, seats)
-		} else {
-			r.changed.Wait()
+			continue
 		}
+		if len(r.awaited) > 0 && r.overdue == nil {
+			r.overdue = time.AfterFunc(r.patience, r.passAll)
+		}
+		r.changed.Wait()
 	}
 	return s.err
 }
 
 func (r *rounds) lead(step disk.Step, seats []*seat) {
+	began := time.Now()
 	r.mu.Unlock()
 	err := r.sync[step](seats)
 	r.mu.Lock()
-	goOn := step == disk.Records && err == nil
 	for _, s := range seats {
-		s.done, s.awaited, s.err = true, goOn, err
+		s.done, s.err = true, err
 	}
-	if goOn {
-		r.awaited = len(seats)
-	} else {
-		r.order.End()
-	}
+	r.awaited, r.patience = seats, time.Since(began)/4+time.Millisecond
 	r.changed.Broadcast()
 }
 
-func (r *rounds) leave(s *seat) {
+func (r *rounds) passAll() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.release(s)
+	r.release(func(*seat) bool { return true })
 }
 
-func (r *rounds) release(s *seat) {
-	if !s.awaited {
+func (r *rounds) release(which func(*seat) bool) {
+	if len(r.awaited) == 0 {
 		return
 	}
-	if s.awaited, r.awaited = false, r.awaited-1; r.awaited == 0 {
-		r.order.End()
-		r.changed.Broadcast()
+	if r.awaited = slices.DeleteFunc(r.awaited, which); len(r.awaited) > 0 {
+		return
 	}
+	if r.overdue != nil {
+		r.overdue.Stop()
+		r.overdue = nil
+	}
+	r.order.End()
+	r.changed.Broadcast()
 }

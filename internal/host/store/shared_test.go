@@ -42,30 +42,34 @@ func (r *rig) expectSecond() {
 	}
 }
 
+// onACard returns a store whose syncs take a second each, one at a time. Its logs and its shared file are begun.
+func onACard(t *testing.T, friends int) (r *rig, logs []string) {
+	var slow atomic.Bool
+	card := make(chan bool, 1)
+	r = (&rig{t: t, node: newNode(t), before: func(step, _ string) error {
+		if strings.HasPrefix(step, "sync") && slow.Load() {
+			card <- true
+			time.Sleep(time.Second)
+			<-card
+		}
+		return nil
+	}}).reopen()
+	logs = []string{disk.Own}
+	for i := range friends {
+		logs = append(logs, fmt.Sprint("friend-", i))
+	}
+	for _, log := range logs {
+		r.add(log, numbered(1, 100)...)
+	}
+	r.busy = true
+	r.add(logs[1], numbered(1, 100)...)
+	slow.Store(true)
+	return r, logs
+}
+
 func TestAllThatWaitsForASlowDiskSharesItsSyncs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var syncs atomic.Int64
-		var slow atomic.Bool
-		card := make(chan bool, 1)
-		r := (&rig{t: t, node: newNode(t), before: func(step, _ string) error {
-			if strings.HasPrefix(step, "sync") && slow.Load() {
-				card <- true
-				time.Sleep(time.Second)
-				syncs.Add(1)
-				<-card
-			}
-			return nil
-		}}).reopen()
-		logs := []string{disk.Own}
-		for i := range 30 {
-			logs = append(logs, fmt.Sprint("friend-", i))
-		}
-		for _, log := range logs {
-			r.add(log, numbered(1, 100)...)
-		}
-		r.busy = true
-		r.add(logs[1], numbered(1, 100)...) // begins the shared file
-		slow.Store(true)
+		r, logs := onACard(t, 30)
 		began := time.Now()
 		for _, log := range logs {
 			r.Commit(log, disk.Write{Append: numbered(2, 300)})
@@ -75,10 +79,38 @@ func TestAllThatWaitsForASlowDiskSharesItsSyncs(t *testing.T) {
 			must(t, r.Settle(<-r.finished))
 		}
 		// The own records, the first friend's, and their heads. Then all other friends' records, and their heads.
-		if took := time.Since(began); syncs.Load() != 5 || took != 5*time.Second {
-			t.Errorf("%d writes took %d syncs and %v", len(logs), syncs.Load(), took)
+		if took := time.Since(began); took != 5*time.Second {
+			t.Errorf("%d writes took %v", len(logs), took)
 		}
 	})
+}
+
+func TestAWriteThatFollowsAnothersEndIsInTheNextCommitUnlessTheNodeDawdles(t *testing.T) {
+	for pause, want := range map[time.Duration]time.Duration{100 * time.Millisecond: 2 * time.Second, time.Minute: 2251 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			r, logs := onACard(t, 2)
+			write, ended, heard := disk.Write{Append: numbered(1, 100)}, make(chan string, 2), make(chan bool)
+			r.events.Finished = func(log string) { ended <- log; <-heard }
+			defer close(heard)
+			r.Commit(logs[1], write)
+			time.Sleep(1500 * time.Millisecond)
+			r.Commit(logs[2], write)
+			must(t, r.Settle(<-ended))
+			began, writes := time.Now(), 1
+			if pause < time.Second {
+				time.Sleep(pause)
+				r.Commit(logs[1], write)
+				heard <- true
+				began, writes = time.Now(), 2
+			}
+			for range writes {
+				must(t, r.Settle(<-ended))
+			}
+			if took := time.Since(began); took != want {
+				t.Errorf("with a pause of %v, they took %v", pause, took)
+			}
+		})
+	}
 }
 
 func TestLogsThatAreWrittenAllAtOnceReadAsWritten(t *testing.T) {

@@ -163,14 +163,15 @@ func (s *Store) Commit(name string, w disk.Write) {
 	if s.inFlight[name] != nil {
 		panic("store: a write is already in flight")
 	}
-	r, before, busy := &result{added: w.Append}, s.log(name), len(s.inFlight) > 0
+	r, before, seat := &result{added: w.Append}, s.log(name), &seat{busy: len(s.inFlight) > 0}
 	if s.inFlight[name] = r; w.Replace != nil {
 		s.recent = recent{}
 	}
 	s.writing.Add(1)
+	s.rounds.expect(seat)
 	s.writer.start(func() {
 		began := time.Now()
-		r.log, r.dead, r.err = s.write(before, w, busy)
+		r.log, r.dead, r.err = s.write(before, w, seat)
 		r.took = time.Since(began)
 		r.grown = r.log.blocks(s.space.block) - before.blocks(s.space.block)
 		s.writing.Done()
@@ -178,6 +179,7 @@ func (s *Store) Commit(name string, w disk.Write) {
 			s.herald.telling.Wait()
 		}
 		s.events.Finished(name)
+		s.rounds.pass(seat)
 	})
 }
 

@@ -44,7 +44,7 @@ func TestAReadErrorThatPassesCostsNoRecord(t *testing.T) {
 			}
 			s, err := open(r.node, r.owner, Events{Broken: func(error) {}}, true, Confirmed{}, faults)
 			if c.reads, c.writes = 0, nil; err == nil {
-				s.write(s.log(disk.Own), disk.Write{Append: numbered(1, 1), DropBelow: 1 << 30}, false)
+				s.write(s.log(disk.Own), disk.Write{Append: numbered(1, 1), DropBelow: 1 << 30}, new(seat))
 				s.Close()
 			} else if !Passing(err) {
 				t.Error(err)

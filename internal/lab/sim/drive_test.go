@@ -17,7 +17,7 @@ func endsOf(s *station, logs ...string) (ends []int) {
 	for _, log := range logs {
 		s.beginSyncs(log, disk.Write{Append: [][]byte{{1}}})
 	}
-	for len(ends) < len(logs) {
+	for len(s.shard.agenda) > 0 {
 		e := s.shard.agenda.pop()
 		if s.shard.now = e.at; e.event.kind == diskMoves {
 			e.event.act()

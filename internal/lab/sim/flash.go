@@ -11,6 +11,8 @@ const (
 	storeBlock, storeStep, storeSegment = 4 << 10, 16 << 10, 256 << 10
 	storeFraming                        = 32 // of a record
 	sharedFraming                       = 64 // more, for a write in the shared file
+	// storePause is the least for which it waits for the writes that follow those which have just ended.
+	storePause = time.Millisecond
 )
 
 // A flash makes the syncs that the real store would, one at a time. It lasts for one boot.
@@ -77,15 +79,21 @@ func (s *station) beginSyncs(log string, write disk.Write) {
 
 // sync has the disk make so many syncs after those that it has been given.
 func (s *station) sync(count int, then func()) {
-	d, f := &s.drive, s.drive.flash
+	d := &s.drive
 	d.free = max(s.shard.now+leastSleep, d.free) + time.Duration(count)*s.net.options.Disks.Sync
 	if d.stalls != nil {
 		d.free = d.stalls.after(d.free)
 	}
 	s.work.syncs += uint64(count)
-	s.schedule(d.free, &event{kind: diskMoves, act: func() {
-		if d.flash == f {
-			then()
+	s.onDrive(d.free, then)
+}
+
+// onDrive runs a function at that time, unless the node is killed first.
+func (s *station) onDrive(at time.Duration, run func()) {
+	f := s.drive.flash
+	s.schedule(at, &event{kind: diskMoves, act: func() {
+		if s.drive.flash == f {
+			run()
 			s.nextRound()
 		}
 	}})
@@ -110,7 +118,11 @@ func (s *station) nextRound() {
 		for _, w := range writes {
 			next(w)
 		}
-		f.rounds.End()
+		if step == disk.Records {
+			f.rounds.End()
+		} else {
+			s.onDrive(s.shard.now+storePause, f.rounds.End)
+		}
 	})
 	if f.shared >= storeSegment {
 		f.shared = 0

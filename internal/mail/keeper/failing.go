@@ -58,8 +58,20 @@ func (s *shelf) relabel(l label) {
 	s.unsaved = true
 }
 
+// moveUp takes a write that has succeeded. Later ones may have waited for it, so their time begins again.
+func (k *Keeper) moveUp(ended *write) {
+	for _, s := range k.shelves {
+		if w := s.writing; w != nil && !s.hung && w.began > ended.began {
+			w.movedUp = true
+		}
+	}
+}
+
 // mend sees to a write that hangs, and to a label that is not on the disk. It returns when it is next needed.
 func (k *Keeper) mend(now time.Duration, s *shelf) (next time.Duration) {
+	if w := s.writing; w != nil && w.movedUp {
+		s.triedAt, w.movedUp = now, false
+	}
 	hungAt := s.triedAt + hungAfter
 	if slices.ContainsFunc(k.shelves, func(other *shelf) bool { return other.hung && now >= other.triedAt+hungAfter }) {
 		hungAt = s.triedAt + hungTooAfter

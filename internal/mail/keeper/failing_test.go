@@ -83,3 +83,21 @@ func TestSlowWritesDoNotKeepEachOtherHung(t *testing.T) {
 		t.Error("a write that began after the stall is hung")
 	}
 }
+
+func TestAWriteIsNotHungForTheTimeThatItWaitedForAnEarlierOne(t *testing.T) {
+	d := (&desk{T: t}).boot(0)
+	k := d.keeper
+	k.SetFriends([]identity.Name{"a", "b", "c"})
+	for i, owner := range []identity.Name{"a", "b", "c"} {
+		s := k.shelf(owner)
+		s.writing, s.triedAt = k.newWrite(s), time.Duration(i)
+		s.writing.began = s.triedAt
+	}
+	k.Synced("b", nil)
+	a, c := k.shelf("a"), k.shelf("c")
+	k.mend(10*time.Second, c)
+	k.mend(hungAfter+time.Second, c)
+	if k.mend(hungAfter+time.Second, a); !a.hung || c.hung {
+		t.Errorf("the earlier write is hung: %v, and the later one: %v", a.hung, c.hung)
+	}
+}

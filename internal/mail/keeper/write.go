@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"slices"
+	"time"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail/mark"
@@ -23,6 +24,9 @@ type write struct {
 	added  []held
 	admits bool // see failing.go
 	late   bool // it has taken hungAfter
+
+	began   time.Duration
+	movedUp bool // see moveUp
 
 	session *session
 	stored  uint64 // in that session's stream
