@@ -31,6 +31,8 @@ type Friend struct {
 type Split struct {
 	Shares []Share  `json:"shares"`          // the largest first; none if no way is known
 	Barred Obstacle `json:"barred,omitzero"` // as in Accepted
+	// Members are those of a role, which has no shares of its own.
+	Members []string `json:"members,omitempty"`
 }
 
 // A Share is the part, from 0 to 1, that would leave by one friend.

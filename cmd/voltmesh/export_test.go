@@ -23,7 +23,7 @@ func inBrief(t *testing.T, table string) (brief []string) {
 		if at, _ := time.Parse(time.RFC3339, r[0]); r[1] != "unknown" {
 			r[1] = either(time.Since(at).Abs() < 5*time.Minute, "", "misdated")
 		}
-		brief = append(brief, strings.Join(strings.Fields(strings.Join([]string{r[2], r[3], r[4], r[7], r[8], r[10], r[11], r[1]}, " ")), " "))
+		brief = append(brief, strings.Join(strings.Fields(strings.Join([]string{r[2], r[3], r[4], r[7], r[8], r[10], r[11], r[12], r[13], r[1]}, " ")), " "))
 	}
 	slices.Sort(brief)
 	return brief
@@ -107,8 +107,8 @@ func TestALetterThatSettlesAfterARestartStaysInItsWritersLog(t *testing.T) {
 	eventually(t, "the clinic to open", func() bool { return clinic.status().Mail.CaughtUp })
 	clinic.do("cancel", owners, "--wait")
 	clinic.do("cancel", hers, "--wait", "--person", "ana")
-	clinic.expectLog("", "sent node-0 node-2 failed expired", "sent node-0 bo@node-0 delivered")
-	clinic.expectLog("--person ana", "sent ana@node-0 node-2 failed expired")
+	clinic.expectLog("", "sent node-0 node-2 failed expired true", "sent node-0 bo@node-0 delivered")
+	clinic.expectLog("--person ana", "sent ana@node-0 node-2 failed expired true")
 }
 
 func TestTheLogSaysWhichMemberGotALetterToARole(t *testing.T) {
@@ -122,6 +122,8 @@ func TestTheLogSaysWhichMemberGotALetterToARole(t *testing.T) {
 	home.do("send", "duty-nurse", "to the role", "--wait")
 	home.do("send", "clinic", "to its member", "--wait")
 	home.expectLog("", "sent home duty-nurse delivered clinic", "sent home clinic delivered")
+	clinic.do("inbox", "--ack")
+	clinic.expectLog("", "received home clinic delivered duty-nurse", "received home clinic delivered")
 }
 
 func TestASmallNodesLogKeepsItsNewestLines(t *testing.T) {

@@ -19,7 +19,13 @@ const healthHead = `<!doctype html>
 body { font: 16px/1.4 system-ui, sans-serif; max-width: 60em; margin: auto; padding: 1em; background: Canvas; color: CanvasText }
 h3 { margin: .8em 0 .2em; font-size: 1em }
 svg { max-width: 100%; height: auto; vertical-align: middle }
-th, td { text-align: left; padding: .1em 1em .1em 0; overflow-wrap: anywhere }
+th, td { text-align: left; vertical-align: top; padding: .1em .6em .1em 0 }
+dd { margin-left: 1em }
+td:last-child, #names td:first-child { overflow-wrap: anywhere }
+.off { font-weight: bold; background: #c4161c22 }
+@media (max-width: 40em) {
+  #names tr { display: flex; flex-wrap: wrap; padding: .3em 0; border-top: 1px solid #8886 }
+}
 .up { fill: #4a9fd8 } .warns { fill: #f0b000 } .silent { fill: #c4161c } .waiting { fill: #8884; stroke: #888 }
 </style>
 <main><h1>How the network is</h1>
@@ -51,12 +57,45 @@ func (o overview) page(at time.Time) string {
 		}
 	}
 	fmt.Fprintf(&b, "<h2>Names</h2>\n<table id=names>\n<tr><th>%s\n", strings.Join(healthTitles, "<th>"))
-	for _, n := range o.Nodes {
-		if o.listed(n) {
-			fmt.Fprintf(&b, "<tr><td>%s\n", strings.ReplaceAll(html.EscapeString(strings.Join(cellsOf(n), "\t")), "\t", "<td>"))
+	for _, shade := range []string{"silent", "waiting", "warns", "up"} {
+		for _, n := range o.Nodes {
+			if o.listed(n) && shadeOf(n) == shade {
+				cells := strings.ReplaceAll(html.EscapeString(strings.Join(cellsOf(n), "\t")), "\t", "<td>")
+				fmt.Fprintf(&b, "<tr%s><td>%s\n", either(shade == "silent", " class=off", ""), cells)
+			}
 		}
 	}
-	return b.String() + "</table></main></html>\n"
+	b.WriteString("</table>\n<h2>What the words mean</h2>\n<dl>\n")
+	for _, word := range append([]string{"silent", "waiting"}, o.codes...) {
+		if meaning := healthWords[word]; meaning != "" {
+			fmt.Fprintf(&b, "<dt>%s<dd>%s\n", word, meaning)
+		}
+	}
+	return b.String() + "</dl></main></html>\n"
+}
+
+// healthWords explain the states and the warnings' codes to a reader who has no manual.
+var healthWords = map[string]string{
+	"silent":            "It did not answer: it is off or cut off, or its name is mistyped.",
+	"waiting":           "The time ran out before its turn had come, as behind a slow radio.",
+	"catching_up":       "It has just started, or waits for a friend to get its mail back.",
+	"cloned":            "Two copies of it are running, so its mail has stopped.",
+	"cut_off":           "It cannot reach most of the network.",
+	"disk_failing":      "Its disk cannot be written, so its mail waits.",
+	"disk_full":         "Its disk is full, so it takes no new mail.",
+	"folder_failing":    "A file of its settings cannot be read or saved.",
+	"forward_failing":   "A server to which it forwards mail does not take that.",
+	"friend_outdated":   "A friend of it needs an upgrade.",
+	"friend_silent":     "A friend of it is connected, but says nothing of its copies.",
+	"in_memory":         "It keeps its mail in memory, where a power cut erases it.",
+	"inbox_full":        "Its inbox is full, so senders wait.",
+	"inbox_nearly_full": "Its inbox will soon be full.",
+	"name_conflict":     "Two nodes hold its name, or one that it writes to.",
+	"no_link":           "No friend of it is connected.",
+	"not_listening":     "It cannot open a port that its settings name.",
+	"one_copy":          "Some of its mail is on no other disk.",
+	"person_lost":       "It has mail for a person whom it no longer lists.",
+	"reader_stuck":      "Its mail has waited an hour for a program.",
 }
 
 const markPitch, marksInRow = 15, 60

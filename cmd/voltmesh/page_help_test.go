@@ -10,7 +10,7 @@ import (
 func TestWhatMustNotBeMissedInABrowser(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, topic := range []string{"help", "missed"} {
+	for _, topic := range []string{"help", "missed", "small"} {
 		t.Run(topic, func(t *testing.T) {
 			t.Parallel()
 			authority := newAuthority(t)

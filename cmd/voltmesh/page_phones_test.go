@@ -9,7 +9,7 @@ import (
 func TestAClinicAndAHomeInABrowser(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, topic := range []string{"sharing", "questions", "truth", "nobody", "history"} {
+	for _, topic := range []string{"sharing", "questions", "truth", "nobody", "history", "plain"} {
 		t.Run(topic, func(t *testing.T) {
 			t.Parallel()
 			authority := newAuthority(t)

@@ -70,6 +70,9 @@ func (s *server) split(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if members := s.backend.Members(to); len(members) > 0 {
+		return client.Split{Barred: s.barred(to), Shares: []client.Share{}, Members: convert(members, nameJSON)}, nil
+	}
 	shares, err := s.backend.Split(r.Context(), to)
 	return client.Split{Barred: s.barred(to), Shares: convert(shares, func(s node.Share) client.Share {
 		return client.Share{Friend: string(s.Friend), Share: s.Share}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"net/http"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ type Tickets interface {
 const (
 	redeemPath = "/v1/redeem"
 	leastClaim = 16
+	maxHeld    = 1 << 10
 )
 
 var errSpent = refusal(http.StatusUnauthorized, "link_used", "this link has been used, and works only once")
@@ -85,12 +87,27 @@ func (s *server) redeem(r *http.Request) (any, error) {
 	if !ok || len(claim) < leastClaim {
 		return nil, badRequest("send a link's ticket in place of the token, and a random Idempotency-Key of at least %d characters", leastClaim)
 	}
+	if held, err := readBody(r, maxHeld, tooLarge(maxHeld)); err != nil {
+		return nil, err
+	} else if len(held) > 0 {
+		return s.recognize(ticket, held)
+	}
 	allowed, err := s.backend.Spend(r.Context(), ticket, claim)
 	if spent, _ := s.backend.Spent(ticket); spent { // even if that could not be stored
 		s.byTicket.end(ticket)
 	}
 	if !allowed {
 		return nil, cmp.Or(err, error(errSpent))
+	}
+	return map[string]string{"token": ticket.Token}, nil
+}
+
+// recognize tells a browser that has a token whether a used link is its own, so that it need not take that for a new user's.
+func (s *server) recognize(ticket access.Ticket, held []byte) (any, error) {
+	if spent, err := s.backend.Spent(ticket); err != nil {
+		return nil, err
+	} else if !spent || subtle.ConstantTimeCompare(held, []byte(ticket.Token)) != 1 {
+		return nil, badRequest("this is no used link of the token in the body")
 	}
 	return map[string]string{"token": ticket.Token}, nil
 }

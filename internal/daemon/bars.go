@@ -13,3 +13,13 @@ func (d *daemon) Barred(name identity.Name) (bar node.Bar) {
 	})
 	return bar
 }
+
+func (d *daemon) Members(name identity.Name) []identity.Name {
+	var role identity.Role
+	d.locked(func() {
+		if d.node != nil {
+			role, _ = d.node.Role(name)
+		}
+	})
+	return role.Members
+}

@@ -58,8 +58,13 @@ func (f *Fields) Check() error {
 		return fmt.Errorf("the question has %d choices, and may have %d", len(f.Ask), MaxChoices)
 	}
 	for i, choice := range f.Ask {
-		if !isChoice(choice) || slices.Contains(f.Ask[:i], choice) {
-			return fmt.Errorf("the choice %.80q is given twice, or is not one line of 1 to %d bytes with no space around it", choice, MaxChoice)
+		switch {
+		case len(choice) > MaxChoice:
+			return fmt.Errorf("the choice %.80q is too long: it has %d bytes, and may have %d", choice, len(choice), MaxChoice)
+		case !isChoice(choice):
+			return fmt.Errorf("the choice %.80q is not one line of text with no space around it", choice)
+		case slices.Contains(f.Ask[:i], choice):
+			return fmt.Errorf("the choice %.80q is given twice", choice)
 		}
 	}
 	return nil

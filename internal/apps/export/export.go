@@ -18,6 +18,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/lists"
 	"harborline.example/voltmesh/internal/apps/logbook"
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/sorts"
 	"harborline.example/voltmesh/internal/wire"
@@ -81,13 +82,15 @@ func keyOf(l *logbook.Line) key {
 type row struct {
 	id, text string
 	with     unique.Handle[string]
-	servedBy unique.Handle[string] // zero unless it was to a role
+	// ofRole is zero unless it was to a role. It is the member for a sent message, and the role for a received one.
+	ofRole unique.Handle[string]
 	dating
-	delayS  int32 // or -1
-	kind    logbook.Kind
-	outcome logbook.Outcome
-	urgent  bool
-	sight   sight
+	delayS    int32 // or -1
+	kind      logbook.Kind
+	outcome   logbook.Outcome
+	urgent    bool
+	cancelled bool
+	sight     sight
 }
 
 // newRow returns nil for one of another part.
@@ -113,7 +116,7 @@ const (
 // settle takes one source's word on how it stands.
 func (r *row) settle(outcome logbook.Outcome, servedBy string) {
 	if r.outcome = max(r.outcome, outcome); outcome == logbook.Delivered && servedBy != "" {
-		r.servedBy = unique.Make(servedBy)
+		r.ofRole = unique.Make(servedBy)
 	}
 }
 
@@ -143,7 +146,10 @@ func (t *Table) Add(l *logbook.Line, text string, isErased bool) {
 	if l.Outcome > logbook.Unconfirmed {
 		r.delayS = int32(l.DelayS)
 	}
-	r.urgent, r.text = r.urgent || l.Urgent, cmp.Or(r.text, text)
+	if l.Role != "" {
+		r.ofRole = unique.Make(string(l.Role))
+	}
+	r.urgent, r.cancelled, r.text = r.urgent || l.Urgent, r.cancelled || l.Cancelled, cmp.Or(r.text, text)
 }
 
 // AddWaiting takes a line of the outbox. No erasure hides a message that may yet leave.
@@ -165,10 +171,14 @@ func (t *Table) AddEntry(e *client.Entry) {
 	}
 	switch e.Kind {
 	case client.EntryReceived:
-		l.Kind, l.Outcome = logbook.Received, logbook.Delivered
+		l.Kind, l.Outcome, l.Role = logbook.Received, logbook.Delivered, identity.Name(e.Role)
 		fallthrough
 	case client.EntrySent:
 		t.Add(&l, TextOf(e.Body, e.Type), false)
+	case client.EntryCancel:
+		if r := t.rows[key{e.ID, logbook.Sent}]; r != nil {
+			r.cancelled = true
+		}
 	case client.EntryOutcome:
 		if k := (key{e.ID, logbook.Sent}); t.plan != nil {
 			t.plan.meet(k)
@@ -226,7 +236,7 @@ var (
 // After an error, what it has written is not the whole table.
 func (t *Table) Write(w io.Writer, withSent bool) error {
 	table := csv.NewWriter(w)
-	table.Write([]string{"date", "date_is", "direction", "from", "to", "id", "urgent", "state", "reason", "delay_s", "text", "served_by"}) // it keeps its first error
+	table.Write([]string{"date", "date_is", "direction", "from", "to", "id", "urgent", "state", "reason", "delay_s", "text", "served_by", "role", "cancelled"}) // it keeps its first error
 	for marked := false; ; {
 		if t.cut && !marked {
 			table.Write(gapCells("", "unknown", "Earlier messages may be missing. The log keeps only the newest, and a lost disk takes it."))
@@ -246,11 +256,11 @@ func (t *Table) Write(w io.Writer, withSent bool) error {
 }
 
 func gapCells(date, doubt, text string) []string {
-	return []string{date, doubt, directions[logbook.Gap], "", "", "", "", "", "", "", text, ""}
+	return []string{date, doubt, directions[logbook.Gap], "", "", "", "", "", "", "", text, "", "", ""}
 }
 
 func (t *Table) cells(r *row) []string {
-	date, doubt, delay, urgent, servedBy := "", "unknown", "", "", ""
+	date, doubt, delay, urgent, servedBy, role, cancelled := "", "unknown", "", "", "", "", ""
 	if r.sight != bare {
 		urgent = strconv.FormatBool(r.urgent)
 	}
@@ -260,8 +270,13 @@ func (t *Table) cells(r *row) []string {
 	if r.delayS >= 0 && r.outcome > logbook.Unconfirmed {
 		delay = strconv.Itoa(int(r.delayS))
 	}
-	if r.servedBy != (unique.Handle[string]{}) {
-		servedBy = lists.AsText(r.servedBy.Value())
+	if r.cancelled {
+		cancelled = "true"
+	}
+	if toRole := r.ofRole != (unique.Handle[string]{}); toRole && r.kind == logbook.Sent {
+		servedBy = lists.AsText(r.ofRole.Value())
+	} else if toRole {
+		role = lists.AsText(r.ofRole.Value())
 	}
 	from, to := lists.AsText(r.with.Value()), lists.AsText(t.self)
 	switch r.kind {
@@ -270,5 +285,5 @@ func (t *Table) cells(r *row) []string {
 	case logbook.Sent:
 		from, to = to, from
 	}
-	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), urgent, outcomes[r.outcome][0], outcomes[r.outcome][1], delay, lists.AsText(r.text), servedBy}
+	return []string{date, doubt, directions[r.kind], from, to, lists.AsText(r.id), urgent, outcomes[r.outcome][0], outcomes[r.outcome][1], delay, lists.AsText(r.text), servedBy, role, cancelled}
 }

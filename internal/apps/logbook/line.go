@@ -56,14 +56,16 @@ type Line struct {
 	With string // the other node, or PERSON@NODE
 	// ServedBy is the member that got a delivered letter to a role.
 	ServedBy identity.Name
-	Born     mark.Mark // where the log took the message, by which an erasure of its conversation covers it or not
+	Role     identity.Name // that a received one was for
+	Born     mark.Mark     // where the log took the message, by which an erasure of its conversation covers it or not
 	// Date is when this node accepted or received it, in Unix seconds, or 0 if the clock had no plausible date.
-	Date    int64
-	DelayS  uint32 // until its outcome, or since its sender accepted it
-	DateIs  wire.Accuracy
-	Kind    Kind
-	Outcome Outcome
-	Urgent  bool
+	Date      int64
+	DelayS    uint32 // until its outcome, or since its sender accepted it
+	DateIs    wire.Accuracy
+	Kind      Kind
+	Outcome   Outcome
+	Urgent    bool
+	Cancelled bool
 }
 
 // DateOf gives a time as a line has it.
@@ -77,7 +79,7 @@ func DateOf(t time.Time) int64 {
 // OfMessage takes one that the inbox has given at that time of day.
 func OfMessage(m *mail.Message, wall time.Time) Line {
 	return Line{
-		Kind: Received, ID: m.ID, With: mail.Address(m.FromPerson, m.From), Born: mark.OfEntry(m.Entry), Urgent: m.Urgent, Outcome: Delivered,
+		Kind: Received, ID: m.ID, With: mail.Address(m.FromPerson, m.From), Born: mark.OfEntry(m.Entry), Urgent: m.Urgent, Outcome: Delivered, Role: m.Role,
 		Date: DateOf(wall.Add(m.Delay - m.Age)), DateIs: m.AgeIs, DelayS: uint32(max(0, m.Delay.Seconds())),
 	}
 }
@@ -86,7 +88,7 @@ func OfMessage(m *mail.Message, wall time.Time) Line {
 func OfLetter(w *mail.Waiting, wall time.Time) Line {
 	l := Line{
 		Kind: Sent, ID: w.ID, With: mail.Address(w.Person, w.To), Born: mark.OfEntry(w.Number), Urgent: w.Urgent, Outcome: OutcomeOf(w.State, w.Reason),
-		Date: DateOf(wall.Add(-w.Age)), DateIs: w.AgeIs, DelayS: uint32(max(0, w.Age.Seconds())),
+		Date: DateOf(wall.Add(-w.Age)), DateIs: w.AgeIs, DelayS: uint32(max(0, w.Age.Seconds())), Cancelled: w.Cancelled,
 	}
 	if l.Outcome == Delivered {
 		l.ServedBy = w.ServedBy
@@ -102,8 +104,12 @@ const (
 	idForms
 )
 
-// hasMember comes with a name, before the form of the id. So other lines pay nothing for it.
-const hasMember byte = 0x80
+// These come in this order before the form of the id, so other lines pay nothing for them. The first two have a name.
+const (
+	hasMember byte = 0x80 + iota
+	hasRole
+	wasCancelled
+)
 
 // A codec has each line of a row say only how it differs from the one before.
 type codec struct {
@@ -138,6 +144,12 @@ func (c *codec) append(b []byte, l *Line) []byte {
 	if l.ServedBy != "" {
 		b = wire.AppendBytes(append(b, hasMember), string(l.ServedBy))
 	}
+	if l.Role != "" {
+		b = wire.AppendBytes(append(b, hasRole), string(l.Role))
+	}
+	if l.Cancelled {
+		b = append(b, wasCancelled)
+	}
 	c.last = *l
 	switch number, tag, ok := letter.ParseID(c.sender(l), l.ID); {
 	case !ok || number.Place >= mark.MaxPlace:
@@ -158,11 +170,14 @@ func (c *codec) read(r *wire.Reader) (l Line) {
 	if l.With = string(r.Bytes(r.Len())); l.With == "" {
 		l.With = c.last.With
 	}
-	form := r.Byte()
-	if form == hasMember {
+	if r.Skip(hasMember) {
 		l.ServedBy = identity.Name(r.Bytes(r.Len()))
-		form = r.Byte()
 	}
+	if r.Skip(hasRole) {
+		l.Role = identity.Name(r.Bytes(r.Len()))
+	}
+	l.Cancelled = r.Skip(wasCancelled)
+	form := r.Byte()
 	var tag letter.Tag
 	switch {
 	case form >= idForms, l.Outcome > Delivered, l.DateIs > wire.Estimated:

@@ -16,6 +16,8 @@ var someLines = []Line{
 	{ID: "clinic.77.5.900", With: "ana@clinic", Outcome: Delivered},
 	{ID: "an id of no known form", With: "clinic", DateIs: wire.Estimated},
 	{Kind: Sent, ID: "home.6ad1f0.3.14", With: "duty-nurse", ServedBy: "clinic", Outcome: Delivered},
+	{Kind: Sent, ID: "home.6ad1f0.3.15", With: "duty-nurse", ServedBy: "clinic", Outcome: Delivered, Cancelled: true},
+	{ID: "clinic.77.5.901", With: "clinic", Role: "duty-nurse", Outcome: Delivered},
 	{Kind: Gap, With: "home"},
 }
 

@@ -138,6 +138,7 @@ export interface Alert {
 
 export interface Split {
   barred?: string;
+  members?: string[];
   shares: { friend: string; share: number }[];
 }
 

@@ -17,7 +17,9 @@ type Scribe interface {
 // describe is for a letter that is not filed.
 func (o *Outbox) describe(now time.Duration, m *message, outcome mail.Outcome) mail.Waiting {
 	age, accuracy := o.ageOf(now, m)
-	return mail.Waiting{Outcome: outcome, Age: age, AgeIs: accuracy, Number: m.number.Entry(), Person: m.trailer.Person(), Urgent: m.urgent}
+	return mail.Waiting{
+		Outcome: outcome, Age: age, AgeIs: accuracy, Number: m.number.Entry(), Person: m.trailer.Person(), Urgent: m.urgent, Cancelled: !m.cancelledBy.None(),
+	}
 }
 
 // tellScribe follows the writing of an outcome. A letter that was shelved or forgotten has no age left.

@@ -32,6 +32,13 @@ test("a town that is cut off says since when, and the office's picture shows it"
   await see(picture, "tr", "silent together", "cape-*: 2 of 2");
   assert.equal(await picture.getByRole("img", { name: "cape-*: 2 of 2 silent" }).locator(".silent").count(), 2);
   assert.equal(await picture.getByRole("img", { name: "bay-*: 0 of 2 silent" }).locator(".silent").count(), 0);
+  assert.deepEqual(await picture.locator("#names tr").evaluateAll((rows) => rows.slice(1, 5).map((row) => row.className)), [
+    "off",
+    "off",
+    "off",
+    "",
+  ]);
+  await see(picture, "dl", "silent", "did not answer");
   await inspect(picture, "health");
 
   await start("bridge");

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { ask } from "./clinic.js";
-import { browser, complaints, inspect, kill, open, phone, say, see, start, writeTo } from "./rig.js";
+import { browser, complaints, inspect, kill, open, phone, say, see, start, voltmesh, writeTo } from "./rig.js";
 
 after(() => browser.close());
 
@@ -34,5 +34,21 @@ test("a letter that waits for every member is not called mistyped, and is offere
 
   await start("first");
   await see(home, ".bubble", "Need water", "Delivered to first");
+  assert.deepEqual(complaints, []);
+});
+
+test("the role's conversation leads to its member's answer, which says what it follows", async () => {
+  await voltmesh("first", ["send", "home", "A boat is coming", "--wait"]);
+  await home.getByRole("link", { name: /first has written since \(1 new message\).*A boat is coming/ }).click();
+  await see(home, "#peer", "first");
+  await see(home, ".bubble", "A boat is coming", /your message to duty-nurse: .Need water/);
+  await inspect(home, "role-answer");
+  await home.getByRole("link", { name: "It follows" }).click();
+  await see(home, "#peer", "duty-nurse");
+});
+
+test("a role's route names its members", async () => {
+  await home.getByRole("link", { name: "Route" }).click();
+  await see(home, "#route-note", "duty-nurse is a role", "first, second");
   assert.deepEqual(complaints, []);
 });

@@ -59,6 +59,14 @@ test("her link opens no mail after she has signed out, and her paper still does"
   const [chooser] = await Promise.all([page.waitForEvent("filechooser"), page.getByRole("button", { name: "Choose a picture" }).click()]);
   await chooser.setFiles({ name: "code.png", mimeType: "image/png", buffer: codes[1] ?? assert.fail() });
   await see(page, "#name", "ana@");
+
+  await page.goto("about:blank");
+  await page.goto(link); // her own, though she has not come by it this time
+  await see(page, "#name", "ana@");
+  await signOut(page);
+  await isDead(page, link);
+  const [first, second] = await page.locator("#unlock > :is(p, output)").allInnerTexts();
+  assert.match(`${first} ${second}`, /has been used.*scan the second code/);
 });
 
 test("nor does it after the phone has changed hands", async () => {
@@ -69,6 +77,16 @@ test("nor does it after the phone has changed hands", async () => {
   await see(page, "#name", "dan@");
   await signOut(page);
   await isDead(page, cara.link);
+});
+
+test("another's used link signs her out", async () => {
+  const [fay, gil] = [await paperOf("fay"), await paperOf("gil")];
+  await see(await visit(gil.link, phone), "#name", "gil@");
+  const page = await visit(fay.link, phone);
+  await see(page, "#name", "fay@");
+  await page.goto(gil.link);
+  await see(page, "#unlock output", "has been used");
+  assert.equal(await page.evaluate(() => localStorage.getItem("token")), null);
 });
 
 test("a link whose answer was lost still opens, in that browser alone", async () => {

@@ -175,6 +175,21 @@ function namesByState({ recipients = [], cancelled }) {
     .map(([word, { tone, names }]) => make("p", {}, make("b", { class: tone }, `${word} (${names.length}): `), names.join(", ")));
 }
 
+/**
+ * Counts the failed names under the words that their list has.
+ * @param {Alert} alert
+ */
+function failuresByWord({ recipients, failed, cancelled }) {
+  if (!recipients) return { [`${cancelled ? "cancelled" : "not delivered"} or not confirmed`]: failed };
+  /** @type {Record<string, number>} */
+  const counts = {};
+  for (const recipient of recipients.filter(({ state }) => state === "failed")) {
+    const word = stateOf(recipient, cancelled)[1].toLowerCase();
+    counts[word] = (counts[word] ?? 0) + 1;
+  }
+  return counts;
+}
+
 /** @param {Alert} alert */
 function notFound({ recipients = [] }) {
   const kinds = [
@@ -217,9 +232,7 @@ function alertCard(alert) {
   const total = sizeOf(alert);
   const stoppable = stillGoing(alert).length > 0;
   const failure = stoppable && failedStops.has(id) ? `${failedStops.get(id)} Try again.` : failedActions.get(id);
-  const doubtful = alert.recipients?.filter(({ state, reason }) => state === "failed" && reason !== "expired").length;
-  const ended = doubtful === undefined ? { "failed or not confirmed": failed } : { failed: failed - doubtful, "not confirmed": doubtful };
-  const rest = Object.entries({ "on the way": pending, "not sent yet": unsent, ...ended }).filter(([, n]) => n > 0);
+  const rest = Object.entries({ "on the way": pending, "not sent yet": unsent, ...failuresByWord(alert) }).filter(([, n]) => n > 0);
   const tone = failed > 0 ? "bad" : delivered < total ? "wait" : "good";
   const refusal = alert.recipients?.find((each) => each.state === "unsent" && each.refusal)?.refusal;
   const actions = [act(id === opened ? "Hide names" : "Show names", alert, () => (opened = id === opened ? "" : id))];
@@ -277,7 +290,9 @@ onSubmit("alert", async () => {
   const form = { ...draft };
   if (!form.text.trim()) throw new Error("the alert has no text");
   const body = btoa(Array.from(new TextEncoder().encode(form.text), (byte) => String.fromCharCode(byte)).join(""));
-  const question = form.ask.trim() && `&ask=${encodeURIComponent(parseChoices(form.ask).join())}`;
+  const choices = parseChoices(form.ask);
+  if (choices.length === 1 && !confirm(`With “${choices[0]}” as the only choice, nobody has a button to ask for help. Send it so?`)) return;
+  const question = form.ask.trim() && `&ask=${encodeURIComponent(choices.join())}`;
   const { key, tries } = await keyFor(form.text, Number(form.deadline), await keyStamp());
   /** @type {Alert} */
   const alert = await call("POST", `alerts?deadline=${form.deadline}s&urgent=${form.urgent}${question}`, {

@@ -90,7 +90,7 @@ async function request(method, path, { body, headers, wait = 0 }) {
   if (answer.code === "catching_up") throw new Refusal(response, "the node is catching up from its friends");
   if (answer.code === "link_used")
     throw new Error("this link works only once, and has been used: scan or paste your token here, or get a new link");
-  if (!response.ok) throw new Refusal(response, answer.error, answer.code);
+  if (!response.ok) throw new Refusal(response, answer.error?.replace(/^bad offer: /, ""), answer.code);
   return answer;
 }
 
@@ -144,6 +144,16 @@ async function redeem(ticket) {
     const remedy = "press Open in a moment, or scan or paste your token here, or get a new link";
     throw new Error(`the node cannot check this link until it has caught up: ${remedy}`, { cause: error });
   }
+}
+
+/**
+ * Reports whether a link is a used one of the present token. It uses none up.
+ * @param {string} link
+ */
+export async function isOwnUsedLink(link) {
+  const [ticket, body] = [tokenIn(link), localStorage.getItem("token") ?? ""];
+  const headers = { Authorization: `Bearer ${ticket}`, "Idempotency-Key": "nothing is traded" };
+  return isTicket(ticket) && body !== "" && call("POST", "redeem", { headers, body }).then(Boolean, () => false);
 }
 
 /**

@@ -141,6 +141,15 @@ export const allUnread = () => [...book.threads.values()].flat().filter((message
  */
 export const mutedBy = (address) => [address.replace(/.*@/, ""), address].find((name) => book.muted.includes(name));
 
+/** Returns the nodes that have written, or have taken a message. */
+export function nodesInTouch() {
+  const reached = (/** @type {Entry} */ { kind, state, served_by }) => kind === "received" || (state === "delivered" && !served_by);
+  return new Set([...book.threads].flatMap(([name, thread]) => (thread.some(reached) ? [name.replace(/.*@/, "")] : [])));
+}
+
+/** Gives all conversations' messages together, oldest first. */
+export const allMessages = () => messages.values();
+
 /** @param {string} id */
 export const sentMessage = (id) => messages.get(`sent ${id}`);
 

@@ -105,7 +105,7 @@ export async function followBulletins(meanwhile) {
         }))
         .reverse();
       cursor = page.cursor;
-      part("bulletin").hidden = !page.may_send;
+      part("bulletin").hidden = part("bulletin-elsewhere").hidden = !page.may_send;
       const fresh = inForce.find(({ id }) => !rung.has(id) && !readHere().includes(id));
       for (const { id } of inForce) rung.add(id);
       if (fresh) {

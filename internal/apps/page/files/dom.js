@@ -111,7 +111,7 @@ export function dateSilences() {
  */
 export function explain(error) {
   const text = error instanceof Error ? error.message : String(error);
-  return `${text.replace(/^(a|it|line|no|the|this|there|nothing) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`; // not a name
+  return `${text.replace(/^(a|another|each|it|line|mail|no|some|the|these|this|there|nothing|two) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`; // not a name
 }
 
 /** @type {Map<string, HTMLElement>} */

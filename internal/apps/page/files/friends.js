@@ -4,6 +4,7 @@
 import { call, parseName, Refusal, sleep } from "./api.js";
 import { copy, linkedHere, offerScan, showCode } from "./codes.js";
 import { attempt, button, count, explain, find, make, onSubmit, part, update } from "./dom.js";
+import { lacks } from "./rights.js";
 import { obstacle } from "./words.js";
 
 // A link that is past one of these is called weak, slow or busy.
@@ -84,7 +85,7 @@ async function probe(to) {
 /** Shows the split for the name that was asked about, as it is now. */
 export async function refreshRoute() {
   const to = routeTo;
-  if (!to) return;
+  if (!to || lacks("admin")) return;
   /** @type {Split} */
   const split = await call("GET", `split/${to}`);
   if (to !== routeTo) return;
@@ -92,8 +93,9 @@ export async function refreshRoute() {
   else unanswered = "";
   const shares = to === unanswered ? [] : split.shares;
   const doubt = to === unanswered ? " It did not answer a probe, which can also happen over a very slow link." : "";
-  const none =
-    to === part("name").textContent ? "That is this node." : `No way to ${to} is known now. It is off, cut off, or spelt otherwise.`;
+  let none = `No way to ${to} is known now. It is off, cut off, or spelt otherwise.`;
+  if (to === part("name").textContent) none = "That is this node.";
+  if (split.members) none = `${to} is a role. Its mail goes to the first of these that answers: ${split.members.join(", ")}.`;
   update(part("route-note"), obstacle(to, split.barred) || (shares.length > 0 ? `Messages to ${to} would now leave by:` : none + doubt));
   const rows = shares.map(({ friend, share }) =>
     make(

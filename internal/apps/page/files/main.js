@@ -2,7 +2,7 @@
 
 /** @import { Status } from "../types.js" */
 import { refreshAlerts } from "./alerts.js";
-import { call, isName, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode } from "./api.js";
+import { call, isName, isOwnUsedLink, isPerson, noteNode, Refusal, signedIn, signIn, sleep, thisNode, tokenIn } from "./api.js";
 import { showBackups } from "./backups.js";
 import { allUnread, book, followBook } from "./book.js";
 import { followBulletins } from "./bulletins.js";
@@ -148,6 +148,11 @@ async function refresh() {
 async function navigate() {
   const link = location.hash;
   if (/^#(token|setup)=/.test(link)) {
+    if (!isOwn(link) && signedIn() && isPerson()) {
+      barred = true;
+      if (started) show();
+      if (await isOwnUsedLink(link)) localStorage.setItem("came by", tokenIn(link));
+    }
     const own = isOwn(link);
     if (!own && signedIn() && isPerson()) {
       signOut(); // the phone has changed hands, whether or not the link is good

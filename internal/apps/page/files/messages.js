@@ -16,6 +16,7 @@ import { showMuting } from "./muting.js";
 import { outbox, outboxIsWhole } from "./outbox.js";
 import { attachment, isFile, isPhoto, shrink } from "./photos.js";
 import { readSoFar, watchReading, whollyInView } from "./reading.js";
+import { roleNotes } from "./roles.js";
 import { ageOf, bodyOf, describe, describeDraft, previewOf, sentAt, textOf, timeOf } from "./words.js";
 
 const shownAtOnce = 100;
@@ -106,11 +107,16 @@ function sendAgain(message, to = peer) {
   return "This is a new message. If friends were to carry the old one, ask them again.";
 }
 
+/** Returns "" if the writer thinks better of it. */
+function askName() {
+  const name = prompt("Send it to which name?", peer);
+  return name === null ? "" : parseName(name);
+}
+
 /** @param {Entry} message */
 async function readdress(message) {
-  const name = prompt("Send it to which name?", peer);
-  if (name === null) return;
-  const to = parseName(name);
+  const to = askName();
+  if (!to) return;
   const open = !message.state || message.reason === "unconfirmed";
   const { state } = open ? await cancel(message.id, cancelSeconds) : message;
   if (state === "delivered") throw new Error(`it has been delivered to ${message.with} meanwhile, so it was not sent to ${to}`);
@@ -219,11 +225,18 @@ function messageBubble(message, whole) {
 function draftBubble(draft) {
   const { key, trouble, cancelling, stopped } = draft;
   const item = bubble(true, draft.fields?.type ? bodyOf({ body: draft.text, ...draft.fields }) : draft.text, "", describeDraft(draft));
-  const again = () => {
-    send(draft.to, draft.text, Number(deadline.value), draft.urgent, replaced(key), draft.fields);
+  const again = (to = draft.to) => {
+    send(to, draft.text, Number(deadline.value), draft.urgent, replaced(key), draft.fields);
     forget(key);
+    location.hash = `#/messages/${to}`;
   };
-  const actions = stopped ? [act("Send again", key, again), act("Remove", key, () => forget(key))] : [];
+  const elsewhere = () => {
+    const to = askName();
+    if (to) again(to);
+  };
+  const actions = stopped
+    ? [act("Send again", key, () => again()), act("Change the name", key, elsewhere), act("Remove", key, () => forget(key))]
+    : [];
   if (!stopped && trouble && !cancelling) actions.push(act("Cancel", key, () => cancelDraft(key)));
   item.append(make("div", { class: "actions" }, ...actions));
   return item;
@@ -238,6 +251,7 @@ function bubblesOf(messages) {
     !stopped ? messages.length : behind === "" ? 0 : messages.findLastIndex(({ id }) => id === behind) + 1 || messages.length;
   const whole = outboxIsWhole();
   const bubbles = messages.map((each) => messageBubble(each, whole));
+  for (const [message, note] of roleNotes()) bubbles[messages.indexOf(message)]?.querySelector(".notes")?.after(note);
   const after = afterword(thread());
   if (after) bubbles[messages.indexOf(after.message)]?.append(...howCounted(after));
   const unsent = drafts().filter(({ to }) => to === peer);
@@ -404,7 +418,9 @@ photo.addEventListener("change", () =>
 part("remove").addEventListener("click", () =>
   attempt("compose", async () => {
     const name = peer;
-    const stays = "Waiting messages are cancelled. Any that may arrive all the same stay here, and so do unread ones.";
+    const doubtful = thread().filter(({ id, reason }) => reason === "unconfirmed" && !outbox.get(id)?.never_left).length;
+    const untold = doubtful > 0 ? ` You will not learn what became of ${count(doubtful, "message")} marked Not confirmed.` : "";
+    const stays = `Waiting messages are cancelled. Any that may arrive all the same stay here, and so do unread ones.${untold}`;
     const cursor = encodeURIComponent(lastCursor());
     if (!confirm(`Remove the conversation with ${name}, for every device? Its rows leave the log of messages too. ${stays}`)) return;
     for (const { key, stopped, confirmed, unentered } of drafts().filter(({ to }) => to === name))

@@ -35,6 +35,8 @@ function worry({ warnings, friends, cut_off_s, cut_off_earlier, mail: { closed }
   const texts = warnings.map(({ code, text }) => {
     if (code === "no_link" && friends.length === 0) return "This node has no friends yet. Add one under Friends.";
     if (code === "cut_off") return cutOff(cut_off_s, cut_off_earlier);
+    if (code === "catching_up" && closed?.behind && friends.length === 0 && awaited.length === 0)
+      return "Mail has stopped until a friend that this node had connects. If none does, add one of those under Friends.";
     if (code !== "catching_up" || awaited.length === 0) return explain(text);
     if (closed?.half_open) return `New mail flows, but older mail is missing until this node hears from ${awaited.join(", ")}.`;
     return `Mail has stopped: this node's disk is new, old or damaged, and it must first hear from ${awaited.join(", ")}.`;
@@ -131,14 +133,20 @@ onSubmit("free", async () => {
 
 onSubmit("erase", async () => {
   const cursor = encodeURIComponent(lastCursor());
-  const stays = (/** @type {import("../types.js").Entry} */ { kind, state, unread }) => unread || (kind === "sent" && !state);
+  const stays = (/** @type {import("../types.js").Entry} */ { kind, state, reason, unread }) =>
+    unread || (kind === "sent" && (!state || reason === "unconfirmed"));
   const staying = new Set([...book.threads].flatMap(([name, thread]) => (thread.some(stays) ? [`typed ${name}`] : [])));
   const failures = [...book.threads.values()].flat().filter(isFailure);
   const names = new Set([...failures.map((each) => each.with), ...drafts().flatMap(({ stopped, to }) => (stopped ? [to] : []))]);
   const failed = names.size > 0 ? `\n\nMessages to these names have failed, and are erased too: ${[...names].join(", ")}.` : "";
-  if (!confirm(`Erase all conversations, for every device? Unread and waiting messages stay. This cannot be undone.${failed}`)) return;
+  if (
+    !confirm(
+      `Erase all conversations, for every device? Unread and waiting messages stay, and so do those that may yet arrive. This cannot be undone.${failed}`,
+    )
+  )
+    return;
   await call("DELETE", `conversations?keep_unread=true&seen=${cursor}`);
   for (const { key, stopped } of drafts()) if (stopped) forget(key);
   for (const name of Object.keys(localStorage)) if (name.startsWith("typed ") && !staying.has(name)) localStorage.removeItem(name);
-  return "The conversations are erased, but for any unread messages, and any that were waiting.";
+  return "The conversations are erased, but for any unread messages, and any that were waiting or may yet arrive.";
 });

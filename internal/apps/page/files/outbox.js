@@ -2,7 +2,7 @@
 
 /** @import { Alert, Entry, Waiting } from "../types.js" */
 import { call, cancel, cancelSeconds, changes } from "./api.js";
-import { book, sentMessage } from "./book.js";
+import { book, nodesInTouch, sentMessage } from "./book.js";
 import { askCouriers, courierLabel, courierNotes, mayAskCouriers, noteWishes } from "./couriers.js";
 import { attempt, button, count, make, part, update } from "./dom.js";
 import { draftEvents, drafts } from "./drafts.js";
@@ -58,6 +58,10 @@ export async function refreshOutbox(counts, ofNode) {
   const pending = all.filter(({ state }) => state === "pending");
   const allListed = ofNode && all.length < mostPages * pageSize && pending.length >= counts.pending && all.length >= unsettled;
   wholeAfter = allListed && pending.some(({ couriers }) => couriers) && (await alertsAreSent()) ? ended : -1;
+  const unfound = all.filter(({ waiting_for, barred }) => waiting_for === "name" && !barred);
+  const known = unfound.length > 0 ? nodesInTouch() : undefined;
+  // A name that has had mail is not mistyped, though a node that has restarted must find it again.
+  for (const message of unfound) if (known?.has(message.to)) message.waiting_for = "answer";
   outbox = new Map(all.map((message) => [message.id, message]));
   noteWishes(all);
   const others = book.loaded ? pending.filter(({ id }) => !sentMessage(id)).length : 0;

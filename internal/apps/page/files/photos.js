@@ -56,7 +56,7 @@ const viewer = find("viewer", HTMLDialogElement);
  */
 function enlarge(picture) {
   update(part("enlarged"), picture.cloneNode());
-  if (history.state !== "viewer") history.pushState("viewer", "");
+  if (!history.state?.viewer) history.pushState({ ...history.state, viewer: true }, ""); // the step stays its user's
   viewer.show();
   part("messages").inert = true;
 }
@@ -69,7 +69,7 @@ function closeViewer() {
 /** @param {Event} event */
 function goBack(event) {
   event.preventDefault();
-  if (history.state === "viewer") history.back();
+  if (history.state?.viewer) history.back();
   closeViewer();
 }
 

@@ -22,3 +22,6 @@ export function learnRights() {
   learn("admin", "people");
   learn("friends", "card");
 }
+
+/** @param {string} right */
+export const lacks = (right) => document.body.classList.contains(`lacks-${right}`);

@@ -31,7 +31,10 @@ export function sentAt(time, accuracy) {
  * @param {number} seconds
  * @param {Accuracy} [accuracy]
  */
-export const ageOf = (seconds, accuracy) => (accuracy ? (accuracy === "at_least" ? "at least " : "about ") : "") + span(seconds);
+export function ageOf(seconds, accuracy) {
+  if (!accuracy) return span(seconds);
+  return (accuracy === "at_least" ? "at least " : "about ") + (seconds < 60 ? count(Math.floor(seconds), "second") : span(seconds));
+}
 
 /** @param {number} seconds */
 export function span(seconds) {
