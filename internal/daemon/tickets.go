@@ -30,8 +30,8 @@ func (d *daemon) Spent(ticket access.Ticket) (spent bool, err error) {
 	return spent, err
 }
 
-// Spend answers once the folder or the log has the trade. If both refuse it, the owner needs the page most of all, and
-// gets it with a ticket that is newer than the process. No process could tell whether an older one has been traded.
+// Spend answers once the folder or the log has the trade. If both refuse it, the next process would trade the ticket again.
+// The owner then needs the page most of all, and has it by her token.
 func (d *daemon) Spend(ctx context.Context, ticket access.Ticket, claim string) (allowed bool, _ error) {
 	if !d.locked(func() { allowed = d.passes.register.Spend(ticket, claim); d.enforce() }) {
 		return false, api.ErrStopping
@@ -40,9 +40,9 @@ func (d *daemon) Spend(ctx context.Context, ticket access.Ticket, claim string) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, folder.HangsAfter)
 	defer cancel()
-	err := eitherSucceeds(ctx, d.keepInRegister, d.keepInLog)
-	if err != nil && (ctx.Err() != nil || !ticket.Issued.After(d.passes.began)) {
-		return false, fmt.Errorf(`%w, as it cannot store that the link is used: try again, or make a new one with "voltmesh page" (%v)`, mail.ErrInDoubt, err)
+	if err := eitherSucceeds(ctx, d.keepInRegister, d.keepInLog); err != nil {
+		return false, fmt.Errorf("%w, as it cannot store that the link is used: try again, or paste a token into the page, "+
+			"such as the one in the file api.token in the node's folder (%v)", mail.ErrInDoubt, err)
 	}
 	return true, nil
 }

@@ -1,6 +1,7 @@
-# A link that no disk took works again (open)
+# A link that no disk took worked again
 
 - **Found by** reading [the fix that makes calls wait for a disk](../proof-of-a-sync.md).
-- **Shows as** a link that gives the token a second time, after a restart on a mended disk (`link_that_no_disk_took_works_again`).
-- **Cause.** If both the folder and the log refuse the write, a link that is newer than the process is traded all the same.
-- **Not fixed.** A refusal would leave the owner of a failed machine with no page, and so with no backup. The next process cannot know what no disk took, so it would have to refuse every link that is older than itself.
+- **Showed as** a link that gave the token a second time, after a restart on a mended disk.
+- **Cause.** If both the folder and the log refused the write, a link that was newer than the process was traded all the same, so that the owner of a failed machine had a page for a backup.
+- **Fix.** The trade is refused. Whoever can run `voltmesh page` can read `api.token` too, and the refusal says to paste that into the page. A guest has the second code on her paper.
+- **Test.** The script `link_that_no_disk_took_works_again`. **Cost:** one more step to open the page of a node whose disk takes no writes.
