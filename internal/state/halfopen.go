@@ -31,8 +31,24 @@ func (s *Store) HearOld(logged maillog.Record) {
 	if kind := logged.Data[0]; kind == kindRow+2*byte(Reserved) || kind == kindTombstone || kind == kindDrop {
 		if r := decode(logged.Mark, logged.Data); r != nil {
 			s.old.apply(logged, r)
+			s.noteOld(r)
 		}
 	}
+}
+
+func (s *Store) noteOld(r record) {
+	switch r := r.(type) {
+	case *write:
+		s.heardOld[key{owner: r.owner, table: r.table}]++
+	case *deletion:
+		s.heardOld[key{owner: r.owner, table: r.table}]++
+	}
+}
+
+// HeardOld counts the writes and deletions from before the loss that have come for an owner's table. Whoever keeps an index
+// of those must make it again when that has grown.
+func (s *Store) HeardOld(owner mail.Tray, table TableID) int {
+	return s.heardOld[key{owner: owner, table: table}]
 }
 
 // InheritOld is HearOld for a record of an earlier format. See [Store.Inherit].

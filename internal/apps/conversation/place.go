@@ -42,6 +42,11 @@ func (b *Book) placeBeforeLoss() string {
 	return string(row.Value)
 }
 
+// marksBeforeLoss grows with each read mark and erasure that a half-open node gets back.
+func (b *Book) marksBeforeLoss() int {
+	return b.shelf.tables.HeardOld(b.tray, state.ReadMarks) + b.shelf.tables.HeardOld(b.tray, state.Lines)
+}
+
 // followLoss is a half-open node's work. Its senders must not wait until somebody opens the page.
 func (b *Book) followLoss(now time.Duration) {
 	if !b.shelf.node.HalfOpen() {

@@ -103,3 +103,24 @@ func TestAHalfOpenNodeShowsNothingThatWasErased(t *testing.T) {
 	w.wait(time.Minute)
 	w.shows("gap")
 }
+
+func TestAHalfOpenNodeHidesAMessageOnceAnyFriendBringsItsErasure(t *testing.T) {
+	w := newTown(t, sim.Options{Check: true}, clinic, farm, "shop")
+	w.Kill("shop")
+	w.markRead(clinic, w.get("opened")...)
+	ids := w.get("unopened", "erased") // so the page's place does not move
+	w.until("the copies", w.covered)
+	w.Kill(clinic)
+	w.markRead(clinic, ids[1])
+	w.eraseRead("")
+	w.Kill(farm)
+	w.Start(clinic)
+	w.restart(w.Wipe)
+	w.wait(time.Minute)
+	w.read("")
+	w.Start(farm)
+	w.wait(time.Minute)
+	if w.shows("gap unopened*"); !w.boot.HalfOpen() {
+		t.Error("the node is not half open")
+	}
+}
