@@ -50,7 +50,7 @@ test("Enter among the choices sends nothing, and a choice cannot be given twice"
   await see(clinic, "#alert output", "given twice");
   await choices.fill(`Safe, ${"help ".repeat(20)}`);
   await press(clinic, "Alert them");
-  await see(clinic, "#alert output", /no space around it\.$/);
+  await see(clinic, "#alert output", /is too long: .* may have 64\.$/);
   assert.deepEqual((await ask("clinic", "GET", "alerts")).alerts, []);
   await choices.fill("Safe, Need help");
   await press(clinic, "Alert them");
