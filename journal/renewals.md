@@ -11,7 +11,7 @@
 | Keep the renewed tray for good, and list her real one as `lost-ID`. | A forward with the removed person's `person_id` would work again. |
 | **Lend her the tray in hand, show nothing old, and let the older rows overrule the renewal.** | Chosen. The usual case changes nothing once the node is whole. |
 
-The holder is a function of all the versions of a name's row, so it is right even if no write succeeds. If she turns out to have another tray, the entries that came meanwhile follow her, and so does a token that was made meanwhile. So do the ids and keys of the letters that she sent. Her cursors, her readers and what she wrote on her page do not, which is a known issue.
+The holder is a function of all the versions of a name's row, so it is right even if no write succeeds. If she turns out to have another tray, the entries that came meanwhile follow her, and so does a token that was made meanwhile. So do the ids and keys of the letters that she sent. Her cursors, her readers and her page's lines [follow too](bugs/a-tray-on-loan-kept-her-lines.md).
 
 ## What proves the holder
 

@@ -325,11 +325,10 @@ func TestAnAnswerToALetterFromBeforeTheLossWaitsForItsAuthor(t *testing.T) {
 }
 
 func TestACursorOfATrayOnLoanGoesOnOnceTheNodeIsWhole(t *testing.T) {
-	knownissue.Expect(t, "A renewed person can lose her cursor and what she wrote on her page")
 	w, _ := loseBesideAStaleFriend(t, 1, passOn)
 	w.renew(0)
 	w.deliver("new")
 	cursor := w.has("", "new")
 	w.becomesWhole("c1", "c2")
-	w.has(cursor, "hers")
+	w.has(w.has(cursor, "hers"))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -123,4 +124,50 @@ func TestAHalfOpenNodeHidesAMessageOnceAnyFriendBringsItsErasure(t *testing.T) {
 	if w.shows("gap unopened*"); !w.boot.HalfOpen() {
 		t.Error("the node is not half open")
 	}
+}
+
+func TestARenewedPersonKeepsWhatSheWroteAndReadInATrayOnLoan(t *testing.T) {
+	w := newTown(t, sim.Options{Check: true}, clinic, farm)
+	w.Kill(farm)
+	w.become("ana", 100)
+	w.say(clinic, "earlier-holders")
+	w.until("the copies", w.covered)
+	w.Start(farm)
+	w.wait(20 * time.Second)
+	w.Kill(clinic)
+	w.must(func(_ *Book, now time.Duration, done func(error)) {
+		w.boot.People().Remove(now, mail.Person{Name: "ana", Tray: 100}, done)
+	})
+	w.become("ana", 101)
+	w.say(farm, "before")
+	w.wait(10 * time.Second)
+	w.Kill(farm)
+	w.Start(clinic)
+	w.restart(w.Wipe)
+	w.tray = mail.OwnTray
+	w.wait(time.Minute)
+	w.must(func(_ *Book, now time.Duration, done func(error)) { w.boot.People().Renew(now, "ana", done) })
+	w.tray = 100
+	w.must((*Book).Begin)
+	w.wait(10 * time.Second)
+	d := w.draft(clinic, long("meanwhile", 20_000))
+	d.NewKey = true
+	if _, err := w.offer(d); err != nil {
+		t.Fatal(err)
+	}
+	w.getRead("answer")
+
+	w.Start(farm)
+	w.until("the node to be whole", func() bool { return w.boot.Status().Mail.CaughtUp && !w.boot.HalfOpen() })
+	w.tray = 101
+	w.wait(10 * time.Second)
+	w.alwaysShows(">before delivered >meanwhile delivered answer")
+	w.must(func(_ *Book, now time.Duration, done func(error)) {
+		again, _, err := w.readers(w.tray).Inbox(now, readers.Default, "", 10)
+		if done(err); len(again) > 0 {
+			t.Errorf("she gets %d messages again", len(again))
+		}
+	})
+	w.loseDisk()
+	w.shows(">before delivered >meanwhile delivered answer")
 }

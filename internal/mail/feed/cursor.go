@@ -23,6 +23,18 @@ func (c *Cursor) Join(other Cursor) {
 	}
 }
 
+// HalfOpenPart returns the positions that pass only what was listed while the node was half open.
+func (c Cursor) HalfOpenPart() (part Cursor) {
+	for n := range c {
+		for _, p := range c[n].Positions() {
+			if p.Scope != AllTerms {
+				part[n].add(p)
+			}
+		}
+	}
+	return part
+}
+
 // simple reports whether the first positions say all, without their terms. Earlier releases had only those.
 func (c *Cursor) simple() bool {
 	return !slices.ContainsFunc(c[:], func(t Trail) bool {

@@ -76,12 +76,16 @@ func (t Tray) InboxOnce(now time.Duration, after string, limit int) ([]mail.Mess
 	return t.desk().Inbox(now, after, limit)
 }
 
-// cursor reads one of the desk's tray.
+// cursor reads one of the desk's tray, or of one that its person had on loan. That has listed none of her older mail.
 func (d ownDesk) cursor(now time.Duration, text string) (feed.Cursor, error) {
-	if feed.OfAnotherTray(text, d.tray) {
+	if !feed.OfAnotherTray(text, d.tray) {
+		return d.box.cursor(now, feed.Inbox, text)
+	}
+	if !slices.ContainsFunc(d.box.loans[d.tray], func(lent mail.Tray) bool { return !feed.OfAnotherTray(text, lent) }) {
 		return feed.Cursor{}, mail.ErrBadCursor
 	}
-	return d.box.cursor(now, feed.Inbox, text)
+	c, err := d.box.cursor(now, feed.Inbox, text)
+	return c.HalfOpenPart(), err
 }
 
 func (d ownDesk) HasHadAny(now time.Duration, cursor string, sender identity.Name) bool {

@@ -161,6 +161,22 @@ func heirs(all []tenancy) map[mail.Tray]mail.Tray {
 	return heir
 }
 
+// endLoans gives each person what she wrote and read in a tray that she had on loan.
+func (p People) endLoans(now time.Duration, all []tenancy) {
+	p.box.loans = map[mail.Tray][]mail.Tray{}
+	for _, t := range all {
+		if !t.Tray.Personal() || len(t.joined) == 0 {
+			continue
+		}
+		p.box.loans[t.Tray] = t.joined
+		for _, lent := range t.joined {
+			for _, table := range [...]state.TableID{state.Lines, state.UnreadLines, state.ReadMarks, state.Readers} {
+				p.box.state.Bequeath(now, lent, t.Tray, table)
+			}
+		}
+	}
+}
+
 // OpenedBy is Find for the name and the tray of a token, or 0 for the owner's. One that was made while the node was half open follows its name.
 func (p People) OpenedBy(now time.Duration, token mail.Person) (mail.Person, error) {
 	holder, err := p.Find(now, token.Name)
