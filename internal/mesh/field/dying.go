@@ -46,3 +46,13 @@ func (t *Table) Dying(now time.Duration) bool {
 }
 
 func (t *Table) doomed(now time.Duration, id wire.ID) bool { return id.Landmark() && t.Dying(now) }
+
+// A landmark that retires has no other way to be found, and its withdrawal says so. That waits for no last way up, so it
+// crosses the network once, by the strongest ways. givenUp then stands for the best level, which no echo comes up to.
+const givenUp = 2 * Top
+
+// endsField reports whether a final withdrawal is to be believed. A friend can end a field only for those whose mail it carries anyway.
+func (t *Table) endsField(r uint16, slot int, epoch uint32) bool {
+	w := &t.rows[r]
+	return w.id.Landmark() && !w.is(sink) && !newer(w.epoch, epoch) && (w.said == None || int(t.bestOffer(r)) == slot)
+}

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -84,5 +85,58 @@ func TestATableGivesBackTheMemoryOfFieldsThatHaveGone(t *testing.T) {
 	table.Advance(2 * sweepEvery)
 	if table.SetLimit(2*sweepEvery, 0, Limit{Thin: 1}); table.Bytes() > 1<<10 || table.FriendLevel(small, 3) != Floor+20*Neper || table.Limit(small).Thin != 7 {
 		t.Errorf("%d bytes are left, with level %d and limit %v", table.Bytes(), table.FriendLevel(small, 3), table.Limit(small))
+	}
+}
+
+func TestAnEchoWithTheEpochOfAWithdrawalRevivesNoField(t *testing.T) {
+	table := star(2)
+	tell(table, 0, 0, advert{id: landmark, level: Top - 10*Neper})
+	tell(table, 0, 0, advert{id: landmark, epoch: 3})
+	if tell(table, 0, 1, advert{id: landmark, level: Top - 40*Neper, epoch: 3}); table.Level(landmark) != None {
+		t.Error("the echo has passed for word from the sink")
+	}
+	if tell(table, 0, 1, advert{id: landmark, level: Top - 40*Neper, epoch: 4}); table.Level(landmark) == None {
+		t.Error("the next epoch is refused")
+	}
+}
+
+func TestWhileLandmarksAreDyingOnlyANewEpochBringsOneBackByALongerWay(t *testing.T) {
+	table, lost := bereft()
+	if tell(table, time.Second, 1, advert{id: lost[0], level: Top - 15*Neper}); table.Level(lost[0]) != None {
+		t.Error("an echo has passed for a front")
+	}
+	if tell(table, time.Second, 1, advert{id: lost[0], level: Top - 15*Neper, epoch: 1}); table.Level(lost[0]) == None {
+		t.Error("a new epoch is refused")
+	}
+}
+
+func TestALandmarkThatRetiresGoesInOneWaveAndCanServeAgain(t *testing.T) {
+	for seed := range uint64(10) {
+		m := ring(seed, 100, 400)
+		m.tables[0].Hold(0, landmark, Top)
+		m.run(t, 10*time.Second)
+		m.tables[0].Hold(m.now, landmark, None)
+		if adverts := m.run(t, 15*round); adverts > 2*500 {
+			t.Errorf("seed %d: %d adverts crossed 500 links", seed, adverts)
+		}
+		for v, table := range m.tables {
+			if table.Level(landmark) != None {
+				t.Fatalf("seed %d: node %d still has the field", seed, v)
+			}
+		}
+		m.tables[0].Hold(m.now, landmark, Top)
+		m.run(t, 15*round)
+		if v := slices.IndexFunc(m.tables, func(table *Table) bool { return table.Level(landmark) == None }); v >= 0 {
+			t.Fatalf("seed %d: node %d has not heard that it is back", seed, v)
+		}
+	}
+}
+
+func TestOnlyTheStrongestWayUpCanEndAField(t *testing.T) {
+	table := star(2)
+	tell(table, 0, 0, advert{id: landmark, level: Top - 10*Neper})
+	tell(table, 0, 1, advert{id: landmark, level: table.Level(landmark) + Neper/2})
+	if tell(table, 0, 1, advert{id: landmark, final: true}); table.Level(landmark) == None {
+		t.Error("a weak way has ended it")
 	}
 }

@@ -83,7 +83,7 @@ func (t *Table) wantEpoch(now time.Duration, r uint16) {
 		after = 2 * t.period()
 	} else if t.comesAcross(r) {
 		after = gateEchoTime
-	} else if t.doomed(now, t.rows[r].id) {
+	} else if t.doomed(now, t.rows[r].id) || t.rows[r].best == givenUp {
 		after = slowEchoTime
 	}
 	q := t.openRequest(now, r, t.rows[r].epoch)
@@ -153,6 +153,17 @@ func (t *Table) hearRequest(now time.Duration, r uint16, slot int, epoch uint32)
 		q := t.openRequest(now, r, epoch)
 		q.askers |= 1 << slot
 		t.sendRequest(now, q)
+	}
+}
+
+// spendEpoch takes the epoch of a friend's withdrawal, at a node that has withdrawn too. Epochs spread only as far as they are
+// needed, so some echoes have a newer one than this node's. They would pass for word from the sink, and revive a dead field.
+func (t *Table) spendEpoch(r uint16, epoch uint32) {
+	if w := &t.rows[r]; epoch != 0 && newer(epoch, w.epoch) {
+		w.epoch = epoch
+		if q := t.findRequest(r); q != nil {
+			q.epoch = epoch
+		}
 	}
 }
 
