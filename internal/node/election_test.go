@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
 	"harborline.example/voltmesh/internal/mesh/field"
@@ -72,5 +73,32 @@ func TestTheLandmarksOfSmallPiecesRetireOnceTheyAreJoined(t *testing.T) {
 	}
 	if net.Run(time.Minute); len(landmarks(net)) > before-3 {
 		t.Errorf("%d of %d landmarks are left", len(landmarks(net)), before)
+	}
+}
+
+// A corner that starts first takes itself for the whole network, and elects ranks that are far too high.
+func TestLandmarksThatAColdStartElectedTooEarlyRetireBeforeItSettles(t *testing.T) {
+	const side, early = 16, 2 * 16
+	for seed := range uint64(2) {
+		net, err := sim.New(grid(side), sim.Options{Seed: seed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := early; i < side*side; i++ {
+			net.Pause(nth(i))
+		}
+		net.Run(10 * time.Second)
+		first := landmarks(net)
+		for i := early; i < side*side; i++ {
+			net.Resume(nth(i))
+		}
+		net.Run(25 * time.Second)
+		soon := landmarks(net)
+		if net.Run(time.Minute); !slices.Equal(landmarks(net), soon) {
+			t.Errorf("seed %d: %d landmarks have become %d", seed, len(soon), len(landmarks(net)))
+		}
+		if !slices.ContainsFunc(first, func(name identity.Name) bool { return !slices.Contains(soon, name) }) {
+			t.Errorf("seed %d: none of the first %d has retired", seed, len(first))
+		}
 	}
 }
