@@ -143,3 +143,17 @@ func TestATownThatIsCutOffAcceptsNoMoreThanItsBridgeCarries(t *testing.T) {
 		t.Errorf("%d of %d have arrived", len(net.Inbox("clinic")), accepted)
 	}
 }
+
+// The gate has told the senders to be patient, and then loses what it held.
+func TestASenderWaitsForNoRadioOnceTheFibreIsBack(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		const senders = 20
+		fibre := cable(nth(102), eastern(nth(0)), 10*ms, 20000)
+		net := strandedTown(t, seed, senders, repeated(lasting(700), 2), cable(nth(101), "gate", 2*ms, 1000), cable("gate", "east", 10*ms, 3), fibre)
+		net.Cut(fibre.A, fibre.B)
+		net.Run(40 * time.Second)
+		net.Kill("gate")
+		net.Restore(fibre.A, fibre.B)
+		expectInbox(t, net, 2*senders, 5*time.Second)
+	})
+}

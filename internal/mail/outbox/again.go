@@ -10,7 +10,7 @@ import (
 
 // tryAgain is for a client's new letter. Its name may be back, so it does not inherit the long waits of earlier ones.
 func (q *queue) tryAgain(now time.Duration) {
-	switch {
+	switch q.resumed = false; {
 	case q.misses > 0:
 		q.waitsAt = now
 		q.o.Office.Hurry(now, q.to.name)
@@ -42,4 +42,16 @@ func (q *queue) turn(now time.Duration, found bool) time.Duration {
 		most = min(most, (m.due-q.o.log.Clock(now))/2)
 	}
 	return q.o.Office.Turn(now, q.waitsAt, q.foundAt, most)
+}
+
+// resume is for a queue that has a way, and its turn. After an outage thousands do so at once, and would fill the lanes of
+// fresh mail at the first links that are back. So they take the backlog's, where no thin link makes that a long wait.
+func (q *queue) resume(now time.Duration) {
+	if q.misses == 0 {
+		return
+	}
+	if !q.o.Office.Absent(q.to.name) {
+		q.path.Returned()
+	}
+	q.misses, q.resumed = 0, now >= q.waitsAt+worthHaste && q.path.Limit().Thin == 0
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mesh/post"
 )
 
@@ -81,4 +82,37 @@ func (o *Outbox) accept(now, offeredAt time.Duration, offer *mail.Offer) (*messa
 		return m, err
 	}
 	return o.intake.write(now, &heldOffer{offer: *offer, offeredAt: offeredAt}, tag, nil), nil
+}
+
+func TestMailThatWaitedOutACutGivesWayUntilANewLetterComes(t *testing.T) {
+	s := healed(t, mail.Offer{Body: []byte("old"), Deadline: time.Hour})
+	s.turn, s.deaf = 0, true
+	if s.Wait(10 * time.Millisecond); len(s.questions) != 1 || !s.hints.Old {
+		t.Errorf("%d questions left, and the last body had %+v", len(s.questions), s.hints)
+	}
+	s.deaf, s.hints = false, post.Hints{}
+	s.answerQuestions()
+	if s.sent("1.0 after 0"); !s.hints.Old {
+		t.Error("its body took the lane of fresh mail")
+	}
+	s.say(letter.Taken, 1)
+	s.offer(1, 10, time.Hour)
+	s.Wait(10 * time.Millisecond)
+	if s.sent("2.0 after 1"); s.hints.Old {
+		t.Error("a new letter took the backlog's lane")
+	}
+}
+
+func TestALostQuestionAfterAnOutageIsSoonRepeated(t *testing.T) {
+	s := newScript(t)
+	s.deaf = true
+	s.offer(1, 10, time.Hour)
+	s.Wait(15 * time.Second)
+	s.absent = true
+	s.Wait(15 * time.Second)
+	s.absent, s.questions = false, nil
+	s.o.Reachable(s.Now, "far", false)
+	if s.Wait(1500 * time.Millisecond); len(s.questions) < 2 {
+		t.Errorf("%d questions left in 1.5 s", len(s.questions))
+	}
 }

@@ -22,10 +22,15 @@ const (
 	// crossings. But that is by a clock which runs as fast as processors allow: in real time at fullLag, and twice as fast at half of it.
 	advertsPass  = 2 * time.Second
 	longTurns    = 20 * time.Second
-	fullLag      = 8 * time.Millisecond
+	fullLag      = 240 * time.Millisecond
 	fastestClock = longTurns / BriefTurns
 	// Mail looks at that clock this often, since the lag may end.
 	clockBeat = 400 * time.Millisecond
+
+	// Books take up to this long to copy what was written beyond a cut, or by a district that starts.
+	booksMend = 10 * time.Second
+	// By then most nodes of such a district can answer.
+	nodesReturn = 3 * time.Second
 )
 
 // A heal is a return of landmarks, with no pause of healPause in it.
@@ -57,6 +62,25 @@ func (hs *heals) note(now time.Duration, had, has int) {
 }
 
 func manyMore(had, has int) bool { return has > had+1+had/8 }
+
+// mending returns the large heal that the books may still be behind with, or nil.
+func (v *view) mending(now time.Duration) *heal {
+	if h := v.heals.ruling; h != nil && h.large() && now < h.at+booksMend && !v.small() && !v.inStub() {
+		return h
+	}
+	return nil
+}
+
+// MayBeBack reports whether a node that was silent at that time is worth another try, though no book lists it.
+func (v *view) MayBeBack(now, silentAt time.Duration) bool {
+	h := v.mending(now)
+	return h != nil && silentAt < h.at+nodesReturn && h.at+nodesReturn <= now
+}
+
+// hastens reports whether lines pass between this book and another as fast as they can.
+func (c *copier) hastens(now time.Duration, n *neighbour) bool {
+	return c.mending(now) != nil && !c.crowded(n.id)
+}
 
 // delay is the place in the turns of mail that has waited so long. If a share p of the nodes was on this side, the mail
 // that was held up each second goes with p(1-p). So the network clears it at the same pace after any cut: about that of its usual mail.
