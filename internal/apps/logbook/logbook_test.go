@@ -160,3 +160,30 @@ func TestALogbookSaysThatALostDiskHasTakenLines(t *testing.T) {
 	w.takeOne()
 	w.expect(Cut, Received)
 }
+
+func TestALogbookAddsNoWriteToAStreamOfLetters(t *testing.T) {
+	const letters = 50
+	writes := func(gap time.Duration, withLogbook bool) int {
+		net, err := sim.New([]sim.Link{{A: home, B: clinic, Conditions: radio.Conditions{Delay: time.Millisecond, KbitPerS: 1e6}}}, sim.Options{Seed: 1, Workers: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := &town{TB: t, Network: net}
+		if w.Settle(sim.SettleLimit); withLogbook {
+			w.event(func(time.Duration) {})
+		}
+		before := w.Writes(home)
+		for range letters {
+			for answer := w.Send(home, mail.Offer{To: clinic, Body: []byte("hello"), Deadline: time.Hour}); !answer.Done; {
+				w.Run(time.Millisecond)
+			}
+			w.Run(gap)
+		}
+		return w.Writes(home) - before
+	}
+	for gap := time.Duration(0); gap < 20*time.Millisecond; gap += 2 * time.Millisecond {
+		if with, without := writes(gap, true), writes(gap, false); with > without+letters/10 {
+			t.Errorf("with gaps of %v they took %d writes, and %d with no logbook", gap, with, without)
+		}
+	}
+}
