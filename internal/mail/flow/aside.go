@@ -16,9 +16,9 @@ type search struct {
 	same    uint8  // the way of a question that has just been answered, plus 1
 }
 
-// NeedsCheck reports whether a check should go with the repeat that is due.
+// NeedsCheck reports whether a check should go with the repeat that is due. An outage that has just ended needs no other explanation.
 func (p *Path[T]) NeedsCheck() bool {
-	return p.probe && !p.suspect && p.timeouts%checkEvery == checkEvery-1
+	return p.probe && !p.suspect && p.quickTries == 0 && p.timeouts%checkEvery == checkEvery-1
 }
 
 // Checked records the serial of a check.

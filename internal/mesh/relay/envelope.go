@@ -43,9 +43,8 @@ func (p *Packet) plainSize() int {
 
 // size is the most that the packet needs in a parcel.
 func (t *phrases) size(p *Packet) int {
-	if p.onAir { // a radio's frame must not go half empty
-		var space [link.MaxPacket]byte
-		return len((&speller{phrases: t, p: p, roomy: true, dry: true}).packet(space[:0]))
+	if p.onAir || p.gateSize > 0 { // a radio's frame must not go half empty
+		return t.exactSize(p)
 	}
 	size, unsealed := p.plainSize(), p.thin && p.Unsealed
 	if unsealed || t.ours[addresses].known(maphash.Comparable(phraseSeed, p.source())) {
@@ -58,6 +57,11 @@ func (t *phrases) size(p *Packet) int {
 		size -= p.Head
 	}
 	return size
+}
+
+func (t *phrases) exactSize(p *Packet) int {
+	var space [link.MaxPacket]byte
+	return len((&speller{phrases: t, p: p, roomy: true, dry: true}).packet(space[:0]))
 }
 
 // append encodes a packet as it will be after one more hop. The parcel must have room for its size.

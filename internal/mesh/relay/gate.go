@@ -76,9 +76,16 @@ func (r *Relay) waitsAlready(slot int, p *Packet) bool {
 }
 
 // answeredAcross takes any packet that a link has brought. A sender that repeats itself after an answer knows what is missing.
+// So does one whose try has been given up.
 func (p *port) answeredAcross(packet *Packet) {
-	if packet.Kind == Signal && len(p.crossers) > 0 {
+	switch {
+	case len(p.crossers) == 0:
+	case packet.Kind == Signal:
 		delete(p.crossers, [2]wire.ID{packet.To.ID, packet.From})
+	case packet.Kind == Notice:
+		if d, err := ParseDelay(packet.Payload); err == nil && d.Next == 0 {
+			delete(p.crossers, [2]wire.ID{packet.To.ID, d.To})
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ func onAir(l *link.Link) bool { return thin(l) && l.HalfDuplex() && !l.Shared() 
 // parcelKind stands for parcelPackets, and has the whole seconds for which the oldest answer has waited.
 func (q *queue) parcelKind(now time.Duration) byte {
 	var wait time.Duration
-	for _, lane := range [...]int{signalLane, receiptLane} {
+	for _, lane := range [...]int{briefLane, signalLane, receiptLane} {
 		for _, p := range q.lanes[lane].packets {
 			wait = max(wait, now-p.since)
 		}
