@@ -54,6 +54,7 @@ func (b *book) noteArrivals(now time.Duration, lines []line) {
 			ids = append(ids, l.id())
 		}
 	}
+	b.clerk.answerStanding(now, ids)
 	if b.clerk.arrivals.note(now, ids); b.group.depth > 0 {
 		b.agent.arrivals.note(now, ids)
 	}
@@ -122,7 +123,7 @@ func (f *follower) news(count uint64, ids []wire.ID) (_ []wire.ID, fresh bool) {
 
 // follow asks one group, and returns when to ask the next.
 func (a *agent) follow(now time.Duration) time.Duration {
-	if now >= a.followUntil {
+	if now >= a.followUntil || a.inStub() { // a coast's arrivals would fill the gate
 		return wire.Never
 	}
 	if now < a.followAt {

@@ -22,9 +22,12 @@ const (
 
 	// A poll's number has this flag if it wants an answer even when no name is listed.
 	wantsAnswer = 1
+	stands      = 2 // see standing.go
 )
 
 func prefixOf(id wire.ID) uint64 { return uint64(id) >> (8*wire.IDSize - prefixBits) }
+
+func firstWith(prefix uint64) wire.ID { return wire.ID(prefix << (8*wire.IDSize - prefixBits)) }
 
 // pollOf takes sorted IDs.
 func pollOf(ids []wire.ID, flags uint64) message {
@@ -60,11 +63,11 @@ func (c *clerk) hearPoll(now time.Duration, from relay.Address, m message) bool 
 	}
 	var listed, others []wire.ID
 	for _, prefix := range prefixes {
-		if id := wire.ID(prefix << (8*wire.IDSize - prefixBits)); !c.group.has(id) || c.inStub() {
+		if id := firstWith(prefix); !c.group.has(id) || c.inStub() {
 			others = append(others, id)
 		}
 	}
-	c.agent.passPoll(now, from, others)
+	c.agent.passPoll(now, from, others, m.number&stands)
 	for _, p := range c.pages {
 		if c.inReach(p.landmark) {
 			listed = append(listed, p.presentAmong(prefixes)...)
@@ -72,6 +75,9 @@ func (c *clerk) hearPoll(now time.Duration, from relay.Address, m message) bool 
 	}
 	slices.Sort(listed)
 	listed = slices.Compact(listed)
+	if m.number&stands != 0 {
+		c.letStand(now, from, prefixes, listed)
+	}
 	if listed != nil || m.number&wantsAnswer != 0 {
 		c.sendListed(now, from, 0, listed[:min(len(listed), mostPolled)])
 	}

@@ -121,7 +121,7 @@ func (w *watch) advance(now time.Duration) {
 
 // follow lists the nodes that need no landmark, and asks for arrivals.
 func (w *watch) follow(now time.Duration) {
-	near := w.anchoring.nearLandmarks()
+	near := w.anchoring.asksInTurn()
 	for id := range w.relay.Fields.Small() {
 		w.list(now, id)
 	}
@@ -165,7 +165,7 @@ func (w *watch) pollWatched(now time.Duration, ids []wire.ID) {
 	for at := now; len(ids) > 0 && w.landmark != 0; {
 		some := nextPolled(&ids, w.grouping.depth)
 		holder, m := w.landmark, pollOf(some, wantsAnswer)
-		if g := w.groupOf(some[0]); !g.heldBy(holder) {
+		if g := w.groupOf(some[0]); !g.heldBy(holder) && !w.inStub() { // there the landmark pools them
 			holder = cmp.Or(w.inTurn(w.anchoring.allHolders(g), w.rounds), holder)
 		}
 		at += w.pollTime(holder, len(m.body)+2*pollOverhead)

@@ -1,0 +1,103 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/lab/sim"
+	"harborline.example/voltmesh/internal/mail"
+)
+
+// expectSpareRadio runs for a span, in which neither direction may carry more than that share of its rate.
+func (s *shore) expectSpareRadio(span time.Duration, most float64) {
+	s.t.Helper()
+	before := s.Flows()[:2]
+	s.Run(span)
+	for i, f := range s.Flows()[:2] {
+		share := float64(f.Control+f.Other-before[i].Control-before[i].Other) / (radioKbitPerS * 125 * span.Seconds())
+		if s.t.Logf("direction %d: %.1f%%", i, 100*share); share > most {
+			s.t.Errorf("direction %d of the radio was %.0f%% busy: %+v, after %+v", i, 100*share, f.Kinds, before[i].Kinds)
+		}
+	}
+}
+
+func (s *shore) write(from, to identity.Name) {
+	s.Send(from, mail.Offer{To: to, Body: []byte("are you safe?"), Deadline: time.Hour})
+}
+
+func TestMailForThousandsOfAbsentNamesTakesLittleOfAHamletsRadio(t *testing.T) {
+	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
+		s := newShore(t, options, nil)
+		s.loseFibre()
+		s.Kill("m111")
+		s.Run(time.Minute)
+		s.write("h9", "m111")
+		for i := range 2400 {
+			s.write(nameOf("h", 1+i%6), nameOf("nobody", i))
+		}
+		s.Run(5 * time.Second)
+		expectLetter(t, s.Network, "h7", "m77", 10*time.Second)
+		s.expectSpareRadio(time.Minute, 0.12)
+		expectLetter(t, s.Network, "h2", "m78", promised)
+		s.exchange("h", "m", 20*time.Second)
+		s.Start("m111")
+		if !s.RunUntil(promised, func() bool { return len(s.Inbox("m111")) > 0 }) {
+			t.Error("a neighbour's letter still waits for a name that is back")
+		}
+	})
+}
+
+// The senders know the homes, and so ask no landmark before their first tries.
+func TestMailForDarkHomesTakesLittleOfTheirHamletsRadio(t *testing.T) {
+	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
+		const senders = 30
+		dark := []identity.Name{"h2", "h3", "h6", "h7", "h10", "h11", "h12", "h13", "h14"}
+		s := newShore(t, options, nil)
+		writeToAll := func() {
+			for i := range senders * len(dark) {
+				s.write(nameOf("m", 30+5*(i%senders)), dark[i/senders])
+			}
+		}
+		writeToAll()
+		s.Run(10 * time.Second)
+		s.loseFibre()
+		s.Run(20 * time.Second)
+		for _, name := range dark {
+			s.Kill(name)
+		}
+		s.Run(30 * time.Second)
+		writeToAll()
+		s.Run(5 * time.Second)
+		expectLetter(t, s.Network, "m77", "h5", 15*time.Second)
+		s.Run(time.Minute)
+		s.expectSpareRadio(4*time.Minute, 0.08)
+		s.Start("h2")
+		if !s.RunUntil(promised, func() bool { return len(s.Inbox("h2")) > senders }) {
+			t.Error("a home that is back has had no letter")
+		}
+	})
+}
+
+func TestMailFromAHamletForKnownNamesThatAreOffTakesLittleOfItsRadio(t *testing.T) {
+	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
+		const off = 4 * mainlandSide
+		s := newShore(t, options, nil)
+		writeToAll := func() {
+			for i := range 3 * off {
+				s.write(nameOf("h", 1+i/off), nameOf("m", mainlandSide*mainlandSide-1-i%off))
+			}
+		}
+		writeToAll()
+		s.Run(10 * time.Second)
+		s.loseFibre()
+		for i := range off {
+			s.Kill(nameOf("m", mainlandSide*mainlandSide-1-i))
+		}
+		s.Run(time.Minute)
+		writeToAll()
+		s.Run(time.Minute)
+		s.expectSpareRadio(4*time.Minute, 0.08)
+		expectLetter(t, s.Network, "h2", "m78", 6*time.Second)
+	})
+}
