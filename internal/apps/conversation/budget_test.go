@@ -3,6 +3,7 @@ package conversation
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +39,28 @@ func TestTheLargestBookDropsItsOlderPicturesAndNothingElse(t *testing.T) {
 	}
 	w.tray = mail.OwnTray
 	w.shows("owner's")
+}
+
+func TestAPageWarnsBeforeOneCallDropsItsHistory(t *testing.T) {
+	for _, freedFirst := range []bool{false, true} {
+		w := started(t)
+		w.shelf.budget.history.cost = 1 << 20
+		w.getRead("first")
+		ids := w.get(numbered(14, 60_000)...)
+		read := func() { w.markRead(clinic, ids...) }
+		calls := []func(){read, w.ackAll}
+		if freedFirst {
+			slices.Reverse(calls)
+		}
+		calls[0]()
+		if w.wait(time.Minute); !w.read("").DropsSoon {
+			t.Error("there is no warning")
+		}
+		calls[1]()
+		if w.wait(time.Minute); has(w.read("").Entries, "first") {
+			t.Error("nothing was dropped")
+		}
+	}
 }
 
 func TestTheNewestHaveCopiesAndTheRestStaysOnTheDisk(t *testing.T) {
