@@ -7,7 +7,7 @@ func Cause(payload []byte) string {
 		return "directory: hello"
 	case verbNews:
 		return "directory: news"
-	case verbFetchLines, verbLines, verbAudit:
+	case verbFetchLines, verbLines, verbAudit, verbWards, verbWarded:
 		return "directory: pages"
 	case verbFetchRecords, verbRecords:
 		return "directory: records"

@@ -74,8 +74,8 @@ func (d *Directory) CheckReach(now time.Duration) {
 	switch {
 	case d.inStub(): // slow radios lead out, and it hears only a few landmarks
 		c.Nodes = 0
-	case len(d.landmarks) >= sizeSample:
-		d.noteReach(now, int(estimateSize(d.landmarks)))
+	case len(d.ranked) >= sizeSample:
+		d.noteReach(now, int(estimateSize(d.ranked)))
 	case len(near) == 0:
 	case now >= c.askedAt+d.airtime(near[0], censusBytes*censusShare) && (c.askedAt < c.changedAt+booksFollow || now >= c.askedAt+censusGap):
 		if c.asked == near[0] { // it may run v0.6
@@ -119,7 +119,7 @@ func (d *Directory) hearCount(now time.Duration, m message) {
 
 // answerCensus is silent while the book is being filled, or is that of a large network, whose nodes need not ask.
 func (b *book) answerCensus(now time.Duration, to relay.Address) {
-	if b.inStub() || len(b.landmarks) >= 2*sizeSample || !b.copier.bookFilled() {
+	if b.inStub() || len(b.ranked) >= 2*sizeSample || !b.copier.bookFilled() {
 		return
 	}
 	listed := map[wire.ID]bool{b.id: true}

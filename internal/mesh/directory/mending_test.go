@@ -28,7 +28,7 @@ func TestAnAgentAsksForAnAbsentNamesAddressAfterAHeal(t *testing.T) {
 	d.Receive(0, &relay.Packet{From: holder &^ 1, To: relay.Address{ID: d.id}, Payload: message{verb: verbFound, subject: name, number: absence}.encode()})
 	const now = 20 * time.Second
 	for n := range wire.ID(100) {
-		d.relay.Fields.Hold(now, (n+1)<<32|1, field.Floor+field.Neper)
+		d.relay.Fields.Hold(now, (n+1)<<32|1, field.Top-1000*field.Neper)
 	}
 	d.listLandmarks(now)
 	if d.ask(now, name); d.book.agent.inquiries[name].tries != 1 {

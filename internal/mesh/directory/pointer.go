@@ -47,6 +47,9 @@ func (ps *pointers) add(id wire.ID) bool {
 func (b *book) pointedAt(id wire.ID) (anchors relay.Anchors) {
 	list := anchors[:0]
 	for _, p := range b.pages {
+		if p.pointers.hasWard(id) && b.inReach(p.landmark) { // so that no introduction crosses its radio
+			return relay.ByExit(p.landmark, 0)
+		}
 		if len(list) < len(anchors) && p.pointers.has(id) && b.inReach(p.landmark) {
 			list = append(list, p.landmark)
 		}

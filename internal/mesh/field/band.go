@@ -20,7 +20,7 @@ func (w *row) band() Level {
 	switch {
 	case w.young > 0:
 		return fineBand
-	case w.id.Landmark():
+	case w.id.Landmark() && !w.regional():
 		return min(max(DeadBand, (Top-w.plain())/bandShare), widestBand)
 	}
 	return DeadBand

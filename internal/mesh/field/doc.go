@@ -11,5 +11,5 @@
 //   - the sag, which is the part of the fall that prices have caused (sag.go);
 //   - the [Limit], which says how little the way to the sink can carry (limit.go);
 //   - for a landmark the transit, which is the time that a short packet needs to get there (transit.go);
-//   - for a landmark a label, if its field has crossed a very thin link (label.go, gate.go).
+//   - for a landmark a label, if its field has crossed a very thin link (label.go, gate.go, region.go), or else a mark (mark.go).
 package field

@@ -9,22 +9,29 @@ import (
 // A label says how a landmark's field has crossed a gate (see gate.go). Like a [Limit], it travels downhill by the
 // strongest way and does not change the voltage. Most fields have none.
 //
-// From the top it has a weight, a depth and the flags. A label with a weight is that of an exit.
+// From the top it has the flags of regions (see region.go), a weight, a depth and the other flags. A label with a weight is that of an exit.
 type label uint64
 
 const (
 	inner     label = 1 << iota // the landmark is in a stub, and this node is outside
-	needsAll                    // a node further down cannot do with exits; this flag alone travels uphill
+	needsAll                    // a node further down cannot do with exits; this flag travels uphill
 	open                        // the gate tells every field all the same
 	atGate                      // the advert's sender is that gate
 	knownThin                   // and knows by itself that the link is very thin
 
 	depthShift  = 5
 	weightShift = depthShift + 4
-	labelBits   = weightShift + weightBits
+	regionShift = weightShift + weightBits
+	labelBits   = regionShift + 3
+
+	regional label = 1 << regionShift // the gate lowers the stub's fields
+	warden         = regional << 1    // and this exit is to list the stub's names
+	needsFar       = regional << 2    // a node further down cannot do with that; this flag travels uphill too
+
+	needs = needsAll | needsFar
 )
 
-func (l label) weight() weight { return weight(l >> weightShift) }
+func (l label) weight() weight { return weight(l>>weightShift) & (1<<weightBits - 1) }
 
 func (l label) depth() uint8 { return uint8(l>>depthShift) & (1<<(weightShift-depthShift) - 1) }
 
@@ -32,7 +39,7 @@ func (l label) exit() bool { return l.weight() != 0 }
 
 // labels are kept in two ways, since a node may hear of hundreds of inner landmarks but only of a few exits.
 type labels struct {
-	inner plane[uint8] // what friends have said
+	small plane[uint8] // what friends have said, of inner and of marks
 	heard map[offer]label
 	own   map[wire.ID]label
 }
@@ -43,18 +50,18 @@ type offer struct {
 	slot int
 }
 
-func (ls *labels) any() bool { return ls.inner != nil || len(ls.heard) > 0 || len(ls.own) > 0 }
+func (ls *labels) any() bool { return ls.small != nil || len(ls.heard) > 0 || len(ls.own) > 0 }
 
 func (t *Table) friendLabel(r uint16, slot int) label {
-	return t.labels.heard[offer{t.rows[r].id, slot}] | label(t.labels.inner.at(t.place(r, slot)))
+	return t.labels.heard[offer{t.rows[r].id, slot}] | label(t.labels.small.at(t.place(r, slot)))&inner
 }
 
 // setFriendLabel reports whether that is news.
-func (t *Table) setFriendLabel(r uint16, slot int, l label) bool {
-	if l == 0 && !t.labels.any() || l == t.friendLabel(r, slot) {
+func (t *Table) setFriendLabel(r uint16, slot int, l label, m mark) bool {
+	if l == 0 && m == 0 && !t.labels.any() || l == t.friendLabel(r, slot) && m == t.friendMark(r, slot) {
 		return false
 	}
-	t.labels.inner.set(t, t.place(r, slot), uint8(l&inner))
+	t.labels.small.set(t, t.place(r, slot), uint8(l&inner)|uint8(m))
 	setExit(&t.labels.heard, offer{t.rows[r].id, slot}, l)
 	t.gate.stale = t.gate.stale || t.gate.active || l&atGate != 0
 	return true
@@ -81,17 +88,21 @@ func (t *Table) labelOf(r uint16) label {
 // solveLabel takes the label of the strongest way, as far as this node accepts it.
 func (t *Table) solveLabel(now time.Duration, r uint16) {
 	w := &t.rows[r]
-	if !w.id.Landmark() || !t.labels.any() && !t.gate.active && !w.is(inStub) {
+	if !w.id.Landmark() {
+		return
+	}
+	defer t.solveMark(now, r)
+	if !t.labels.any() && !t.gate.active && !w.is(inStub) {
 		return
 	}
 	var l label
 	if w.said != None && !w.is(sink) {
 		if slot := int(t.bestOffer(r)); slot >= 0 {
-			l = t.accept(r, slot, t.friendLabel(r, slot)&^(needsAll|atGate|knownThin))
+			l = t.accept(r, slot, t.friendLabel(r, slot)&^(needs|atGate|knownThin))
 		}
 	}
-	if l.exit() && t.neededBelow(r) {
-		l |= needsAll
+	if l.exit() {
+		l |= t.neededBelow(r)
 	}
 	if l != 0 {
 		w.flags |= crossed
@@ -137,14 +148,17 @@ func (t *Table) firstCrosses(r uint16) bool {
 	return true
 }
 
-// neededBelow reports whether this node, or one that gets an exit's field by way of it, needs every field.
-func (t *Table) neededBelow(r uint16) bool {
+// neededBelow has the needs of this node, and of those that get an exit's field by way of it.
+func (t *Table) neededBelow(r uint16) label {
+	all, far, below := t.gate.needsAll, t.gate.needsFar, label(0)
 	for slot, l := range t.circuit.links {
-		if l.series > 0 && (t.ports[slot].unaware || t.friendLabel(r, slot)&needsAll != 0 && t.friend(r, slot).level < t.rows[r].said) {
-			return true
+		if p := &t.ports[slot]; l.series > 0 {
+			if all, far = all || p.unaware, far || p.older; t.friend(r, slot).level < t.rows[r].said {
+				below |= t.friendLabel(r, slot) & needs
+			}
 		}
 	}
-	return t.gate.needsAll
+	return below | needsAll*label(wire.Bit(all, 1)) | needsFar*label(wire.Bit(far, 1))
 }
 
 func (t *Table) solveLabels(now time.Duration) {
@@ -169,6 +183,9 @@ type World struct {
 	Landmarks int
 	// Depth is the one that the gate was given by [Table.Divide].
 	Depth uint8
+	// Regional says that the stub's landmarks are heard only near the gate. They give their names to the Warden, if there is one.
+	Regional bool
+	Warden   wire.ID
 }
 
 // World takes the heaviest side that exits lead to.
@@ -184,7 +201,13 @@ func (t *Table) World() World {
 	if exit == 0 {
 		return World{}
 	}
-	return World{exit, best.weight().landmarks(), best.depth()}
+	w := World{Exit: exit, Landmarks: best.weight().landmarks(), Depth: best.depth(), Regional: best&regional != 0}
+	for id, l := range t.labels.own {
+		if l&warden != 0 && l.weight() == best.weight() {
+			w.Warden = max(w.Warden, id)
+		}
+	}
+	return w
 }
 
 // IsExit reports whether a landmark is outside this node's stub, and stands for those whose fields are withheld.
@@ -193,8 +216,8 @@ func (t *Table) IsExit(id wire.ID) bool {
 	return l.exit() && l&open == 0
 }
 
-// IsInner reports whether a landmark is in a stub that this node is outside of.
+// IsInner reports whether a landmark is in a stub that this node is outside of, and is heard everywhere.
 func (t *Table) IsInner(id wire.ID) bool {
 	r, ok := t.find(id)
-	return ok && t.rows[r].is(inStub)
+	return ok && t.rows[r].is(inStub) && !t.rows[r].regional()
 }

@@ -43,7 +43,7 @@ func (s *Service) tagFormFor(now time.Duration, p *peer) (f tagForm) {
 		return f
 	}
 	t := &p.tags
-	f.thin = s.Tightest().Thin >= field.VeryThin && s.relay.Limit(p.address).Thin >= field.VeryThin
+	f.thin = s.relay.Limit(p.address).Thin >= field.VeryThin
 	f.short = now < t.theirsUntil && p.silences == 0 && (t.theirs.thin || t.theirs.short && f.thin)
 	t.taken = t.taken || f.thin || f.short
 	return f

@@ -320,11 +320,16 @@ func TestStubsHangOnOneAnotherAndOnSeveralRadios(t *testing.T) {
 	})
 }
 
-// Both towns have many landmarks, and neither hears the other until the lighter has opened its gate.
-func twoLargeTowns(t *testing.T, options sim.Options, within time.Duration) {
+// joinedTowns adds a town "t", with a wire to the mainland and a radio to the hamlet.
+func joinedTowns(t *testing.T, options sim.Options) *shore {
 	oneSided := slowRadio("t0", "h12")
 	oneSided.OnlyAKnowsRate = true
-	s := newShore(t, options, nil, append(square("t", mainlandSide), wired("t224", "m0"), oneSided)...)
+	return newShore(t, options, nil, append(square("t", mainlandSide), wired("t224", "m0"), oneSided)...)
+}
+
+// Both towns have many landmarks, and neither hears the other until the lighter has opened its gate.
+func twoLargeTowns(t *testing.T, options sim.Options, within time.Duration) {
+	s := joinedTowns(t, options)
 	s.loseFibre()
 	s.Cut("t224", "m0")
 	s.Run(2 * time.Minute)
