@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/apps/tally"
+	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -142,6 +144,49 @@ func TestAnswersStayWhileTheirQuestionIsAtFriendsThatWereGivenUp(t *testing.T) {
 	net.Do(office, func(n *node.Node, now time.Duration) {
 		if answers, err := counter.Answers(n, now, question); answers.Of(home) != "Help" {
 			t.Errorf("the tally has %q, %v", answers.Of(home), err)
+		}
+	})
+}
+
+// Only the office's disk has the answers. A later acknowledgement frees the entry of the one whose row is damaged.
+func TestAnAnswerCountsThoughTheOnlyCopyOfItsRowIsDamaged(t *testing.T) {
+	knownissue.Expect(t, "A tally can go back to an earlier answer after a damaged disk")
+	net, counter := settled(t, 1, grid(2)...), new(tally.Counter)
+	office := nth(0)
+	question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: []identity.Name{office}, Fields: mail.Fields{Ask: []string{"Safe", "Help"}}}
+	net.IgnoreInbox(office, true)
+	net.Do(office, func(n *node.Node, now time.Duration) { n.StartAlert(now, question, func(mail.AlertState, error) {}) })
+	net.Run(10 * time.Second)
+	toEach(net.Kill, nth(1), nth(2))
+	net.Run(time.Minute)
+	acknowledge := func(text string) (from, to uint64) {
+		net.Do(office, func(n *node.Node, now time.Duration) {
+			id, _ := n.IDOf(now, *question.Offer(office))
+			n.Send(now, mail.Offer{To: office, Fields: mail.Fields{ReplyTo: id}, Body: []byte(text), Deadline: time.Hour}, func(mail.Accepted, error) {})
+		})
+		net.Run(10 * time.Second)
+		_, from = net.Disk(office).Span(disk.Own)
+		net.Do(office, func(n *node.Node, now time.Duration) {
+			_, cursor, err := n.Inbox(now, "", 100)
+			if err != nil || counter.Count(n, now, nil) != nil {
+				t.Fatal("it cannot count", err)
+			}
+			n.Ack(now, cursor, func(error) {})
+		})
+		net.Run(10 * time.Second)
+		_, to = net.Disk(office).Span(disk.Own)
+		return from, to
+	}
+	acknowledge("Safe")
+	from, to := acknowledge("Help")
+	acknowledge("we have 40 beds")
+	net.Kill(office)
+	net.Damage(office, func(log string, index uint64) bool { return log == disk.Own && from <= index && index < to })
+	toEach(net.Start, office, nth(1), nth(2))
+	net.Run(time.Minute)
+	net.Do(office, func(n *node.Node, now time.Duration) {
+		if answers, err := new(tally.Counter).Answers(n, now, question); answers.Of(office) != "Help" {
+			t.Errorf("the tally has %q, %v", answers.Of(office), err)
 		}
 	})
 }

@@ -6,6 +6,6 @@
 
 **Fix.** A running boot is later than all others, which deletions already relied on. A row that this boot made while half open now outlives other boots' tombstones, and is written again with their boots named. The first try did that for every term, and `TestAForkIsJoined` failed: on an image, a grant may rest on what the tombstone ended.
 
-**Left open.** A restart before the friend returns ends that knowledge. The order in which half-open eras ended would cover it, but a disk that comes back can make that false, and a removal would then lose.
+**Left open.** A restart before the friend returns ends that knowledge. The order in which half-open eras ended would cover it, but a disk that comes back can make that false, and a removal would then lose. These two histories seem to leave the same records. In one, a lost disk had the unmute, and the present disk the later mute. In the other, the present disk had the mute, was swapped for one that had the later unmute, and was put back. The name rings in both, as a silent emergency is worse. Nobody has yet tried to refute that, so it is not listed as a limit.
 
 **Test.** `TestAGrantOutlivesAnOlderRevocationThatTurnsUpInItsBoot` fails without either half of the fix. **Cost:** one more record for each such row, and one more pass over the tombstones as the log opens.
