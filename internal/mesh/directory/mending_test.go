@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,5 +34,26 @@ func TestAnAgentAsksForAnAbsentNamesAddressAfterAHeal(t *testing.T) {
 	d.listLandmarks(now)
 	if d.ask(now, name); d.book.agent.inquiries[name].tries != 1 {
 		t.Error("it goes by the answer from before the heal")
+	}
+}
+
+func TestAnAskerHearsOfANameWhosePageAHealBringsBack(t *testing.T) {
+	d, record := newDesk(), recordOf(clinic, clinic.Keys, FirstEra)
+	regain := func(now time.Duration, from, to wire.ID) { // ranks of an undivided network
+		for n := from; n < to; n++ {
+			d.relay.Fields.Hold(now, n<<37|1, field.Floor+field.Neper)
+		}
+		d.review(now)
+	}
+	d.copyLine(clinicID, record, true)
+	d.book.keep(clinicID, record)
+	d.relay.Fields.Hold(time.Second, neighbourID, field.None)
+	regain(time.Second, 1, 40)
+	d.ask(healAt-time.Second, clinicID)
+	d.relay.Fields.Hold(healAt, neighbourID, field.Top)
+	regain(healAt, 40, 80)
+	told := func(m message) bool { return m.verb == verbFound && m.anchors == relay.Anchors{neighbourID} }
+	if got := d.answers(healAt); !slices.ContainsFunc(got, told) {
+		t.Errorf("it heard %v", got)
 	}
 }
