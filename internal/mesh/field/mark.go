@@ -1,6 +1,7 @@
 package field
 
 import (
+	"math/bits"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -33,14 +34,31 @@ type marking struct {
 	own   map[wire.ID]mark
 	held  mark // of this node's own landmark
 	mouth int  // the slot by which this node is a pocket's, plus 1
+
+	shunned uint64 // the slots whose friends have offered a makeshift landmark
 }
 
 func (t *Table) friendMark(r uint16, slot int) mark {
 	return mark(t.labels.small.at(t.place(r, slot))) & marks
 }
 
-// SetMakeshift says whether this node is a landmark only while its place is cut off.
+// shuns reports whether an advert is of a makeshift landmark that is to go no further.
+func (t *Table) shuns(slot int, a advert) bool {
+	if a.mark != makeshift || t.ports[slot].gated || t.Level(a.id) >= regionalBelow || !t.InWorld() {
+		return false
+	}
+	t.marking.shunned |= 1 << slot
+	return true
+}
+
+// SetMakeshift says whether this node is a landmark only while its place is cut off. It is to be called when the landmarks
+// have changed: a node may have shunned its own place's while the world's fields were still dying.
 func (t *Table) SetMakeshift(now time.Duration, is bool) {
+	for ms := &t.marking; ms.shunned != 0 && !t.InWorld(); ms.shunned &= ms.shunned - 1 {
+		slot := bits.TrailingZeros64(ms.shunned)
+		t.askAgain(slot)
+		t.ports[slot].haste |= Quick
+	}
 	if m := makeshift * mark(wire.Bit(is, 1)); m != t.marking.held {
 		t.marking.held = m
 		t.solveLabels(now)

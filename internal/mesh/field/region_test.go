@@ -1,8 +1,11 @@
 package field
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // The landmark lay in a hamlet that has lost its fibre. Its field comes again from the gate while echoes of the old one are about.
@@ -20,5 +23,26 @@ func TestARegionalFieldRevivesNoEcho(t *testing.T) {
 	}
 	if tell(table, time.Second, other, advert{id: landmark, level: Top - 10*Neper, epoch: 2}); table.Level(landmark) < regionalBelow {
 		t.Error("the live field is not taken")
+	}
+}
+
+func TestAMakeshiftLandmarkIsShunnedOnlyWhileTheWorldIsHeard(t *testing.T) {
+	const toWorld, toHamlet, known = 0, 1, landmark + 2
+	table := star(2)
+	world := func(level Level) {
+		for i := range wire.ID(manyLandmarks) {
+			tell(table, 0, toWorld, advert{id: (i+1)<<40 | 1, level: level})
+		}
+		table.SetMakeshift(0, false)
+	}
+	world(Top - 10*Neper)
+	tell(table, 0, toHamlet, advert{id: known, level: Top - Neper})
+	tell(table, 0, toHamlet, advert{id: known, level: Top - Neper, mark: makeshift}, advert{id: landmark, level: Top - Neper, mark: makeshift})
+	if table.Level(known) == None || table.Level(landmark) != None {
+		t.Errorf("the field that it had is at %d, and the new one at %d", table.Level(known), table.Level(landmark))
+	}
+	world(None)
+	if adverts, _ := drain(table, toHamlet); !slices.Contains(adverts, advert{again: true}) {
+		t.Error("it does not ask for what it has shunned")
 	}
 }
