@@ -77,7 +77,10 @@ func (a *agent) inquireAbroad(now time.Duration, id wire.ID, q *inquiry, asker w
 	cost := a.airtime(a.world.Exit, questionBytes)
 	if burst := int(time.Duration(q.precedence+1) * precedenceBurst / cost); a.questions.Take(now, 1, max(burst, int(q.precedence)+1), cost*stubPollShare) == 0 {
 		q.paid += cost * stubPollShare
-		a.inquire(now, id, q, holder, flags&wantsNews)
+		if flags&onlyIfKnown != 0 {
+			flags |= holdsUp
+		}
+		a.inquire(now, id, q, holder, flags&(wantsNews|holdsUp))
 		return
 	}
 	a.foremost, a.pollAt = append(a.foremost, id), now

@@ -19,7 +19,7 @@ func sparingWith(record []byte) uint64 { return sparing | uint64(checksumOf(reco
 
 // spare takes the number of a look-up.
 func (a asker) spare(number uint64) asker {
-	a.sparing, a.has = number&sparing != 0, uint32(number>>checksumShift)
+	a.sparing, a.heldUp, a.has = number&sparing != 0, number&holdsUp != 0, uint32(number>>checksumShift)
 	return a
 }
 
@@ -33,6 +33,9 @@ func (v *view) answer(now time.Duration, a *asker, e entry, flags uint64) {
 		if a.has = checksumOf(e.record); a.has == had {
 			e.record, flags = nil, flags|sparingWith(e.record)
 		}
+	}
+	if a.heldUp {
+		flags |= holdsUp
 	}
 	v.sendFound(now, a.Address, a.about, e, flags)
 }

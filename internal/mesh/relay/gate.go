@@ -27,8 +27,9 @@ const (
 type crosser struct {
 	answerBy time.Duration
 	judgedAt time.Duration
-	stopped  bool // by that judgement
-	longest  int  // text that has crossed since the last answer
+	stopped  bool    // by that judgement
+	from     Anchors // of the last that has crossed
+	longest  int     // text that has crossed since the last answer
 }
 
 // stopsAtGate reports whether a packet is not worth the link in a slot, if that parts a stub from the rest.
@@ -46,13 +47,13 @@ func (r *Relay) stopsAtGate(now time.Duration, slot int, p *Packet) bool {
 	port := &r.ports[slot]
 	c := port.crossers[flowOf(p)]
 	if now >= c.judgedAt+together {
-		if c.judgedAt, c.stopped = now, p.Repeat && now < c.answerBy && p.text() <= c.longest+repeatGrows; c.stopped && !p.Urgent {
+		if c.judgedAt, c.stopped = now, p.Repeat && now < c.answerBy && !p.movedFrom(c.from) && p.text() <= c.longest+repeatGrows; c.stopped && !p.Urgent {
 			r.Send(now, &Packet{Kind: Notice, To: p.source(), Payload: Delay{To: p.To.ID, Next: c.answerBy - now}.encode()})
 		}
 	}
 	stops := c.stopped && !p.Urgent && (p.Repeat || p.Kind == Signal) && p.text() <= c.longest+repeatGrows
 	if !stops {
-		c.longest = max(c.longest, p.text())
+		c.longest, c.from = max(c.longest, p.text()), p.FromAnchors
 		c.answerBy = now + min(answerAcross+2*r.wait(slot)+port.friendsWait, 2*longestQuiet)
 	}
 	port.noteCrosser(now, flowOf(p), c)

@@ -8,7 +8,7 @@ import "time"
 //
 // journal/a-radio-after-an-outage.md has the measurements.
 const (
-	longestBrief = 100 // bytes, with both addresses spelt
+	longestBrief = 100 // bytes; less than any record or certificate
 	gateFraming  = 8   // a short packet's share of its parcel's headers
 
 	// From this wait on, receipts do not even fill up other parcels.
@@ -28,7 +28,8 @@ func (r *Relay) sizeForGate(slot int, p *Packet) {
 }
 
 func (p *Packet) brief() bool {
-	return p.gateSize > 0 && p.gateSize <= longestBrief && (p.Kind == Directory || p.Kind == Signal && !p.Leisurely)
+	answers := p.Kind == Directory || p.Kind == Notice || p.Kind == Signal && !p.Leisurely
+	return p.gateSize > 0 && answers && (min(p.gateSize, len(p.Payload)) <= longestBrief || p.Kind == Directory && p.Patient)
 }
 
 // opensExchange is true at a gate of a question that travels as a body, and of a record.

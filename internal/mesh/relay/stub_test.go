@@ -430,6 +430,9 @@ func TestAGateLetsARepeatCrossWhoseFirstTryCannotHave(t *testing.T) {
 	if crosses("h0", "m20", relay.Packet{Kind: relay.Signal}, question); !crosses("m20", "h0", repeat, body) {
 		t.Error("a repeat was dropped after the answer")
 	}
+	if repeat.FromAnchors[0] = 11; !crosses("m20", "h0", repeat, body) {
+		t.Error("a repeat was dropped, though its sender has other anchors")
+	}
 }
 
 // Mail fills the way in, so the hamlet's landmark loses patience and asks its other exit too.
