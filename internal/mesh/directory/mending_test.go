@@ -41,7 +41,7 @@ func TestAnAskerHearsOfANameWhosePageAHealBringsBack(t *testing.T) {
 	d, record := newDesk(), recordOf(clinic, clinic.Keys, FirstEra)
 	regain := func(now time.Duration, from, to wire.ID) { // ranks of an undivided network
 		for n := from; n < to; n++ {
-			d.relay.Fields.Hold(now, n<<37|1, field.Floor+field.Neper)
+			d.relay.Fields.Hold(now, n<<37|1, field.Top-1000*field.Neper)
 		}
 		d.review(now)
 	}
