@@ -13,7 +13,9 @@ import (
 const (
 	severalLost = 3
 	lostInVain  = 500 * time.Millisecond
-	dyingFor    = 3 * time.Second // after the last loss
+	// The head of a wave outruns that time at every node. So it is also in vain once it has come this far with no other way found.
+	farHops  = 6
+	dyingFor = 3 * time.Second // after the last loss
 	// slowEchoTime is the echoTime while they are dying. Friends then take up to a second and a half to pass a withdrawal on.
 	slowEchoTime = 2 * time.Second
 )
@@ -22,16 +24,19 @@ const (
 type losses struct {
 	first          []wire.ID
 	fullAt, lastAt time.Duration
+	hops           uint8 // the furthest that their withdrawals have come, up to farHops
 }
 
 func (l *losses) lost(now time.Duration, id wire.ID) {
 	if now > l.lastAt+dyingFor {
-		l.first = l.first[:0]
+		l.first, l.hops = l.first[:0], 0
 	}
 	if l.lastAt = now; len(l.first) < severalLost {
 		l.first, l.fullAt = append(l.first, id), now
 	}
 }
+
+func (l *losses) came(hops uint8) { l.hops = max(l.hops, min(hops+1, farHops)) }
 
 func (l *losses) found(id wire.ID) {
 	if i := slices.Index(l.first, id); i >= 0 {
@@ -42,7 +47,7 @@ func (l *losses) found(id wire.ID) {
 // Dying reports whether landmarks are going for good, so that Quick news can wait.
 func (t *Table) Dying(now time.Duration) bool {
 	l := &t.losses
-	return len(l.first) == severalLost && now > l.fullAt+lostInVain && now <= l.lastAt+dyingFor
+	return len(l.first) == severalLost && (now > l.fullAt+lostInVain || l.hops == farHops) && now <= l.lastAt+dyingFor
 }
 
 func (t *Table) doomed(now time.Duration, id wire.ID) bool { return id.Landmark() && t.Dying(now) }

@@ -140,3 +140,20 @@ func TestOnlyTheStrongestWayUpCanEndAField(t *testing.T) {
 		t.Error("a weak way has ended it")
 	}
 }
+
+func TestLandmarksThatWereLostFarAwayAreDyingAtOnce(t *testing.T) {
+	for hops := range uint8(farHops + 2) {
+		table, next := star(2), star(1)
+		for i := range wire.ID(severalLost) {
+			tell(table, 0, 0, advert{id: landmark + 2*i, level: Top - 10*Neper})
+		}
+		_ = next.Hear(0, 0, table.Tell(1, nil, 1000))
+		for i := range wire.ID(severalLost) {
+			tell(table, 0, 0, advert{id: landmark + 2*i, hops: hops})
+		}
+		_ = next.Hear(0, 0, table.Tell(1, nil, 1000))
+		if table.Dying(0) != (hops+1 >= farHops) || next.Dying(0) != (hops+2 >= farHops) {
+			t.Errorf("after %d hops, dying is %t, and one hop on %t", hops, table.Dying(0), next.Dying(0))
+		}
+	}
+}
