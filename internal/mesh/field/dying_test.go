@@ -157,3 +157,31 @@ func TestLandmarksThatWereLostFarAwayAreDyingAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestFieldsEndRightThoughLandmarksRetireReturnAndAreCutOff(t *testing.T) {
+	for seed := range uint64(40) {
+		m := ring(seed, 24, int(seed%30))
+		idOf := func(v int) wire.ID { return landmark + wire.ID(2*v) }
+		serves := make([]bool, len(m.tables))
+		for range 150 {
+			if v := m.dice.IntN(len(m.tables)); m.dice.IntN(3) > 0 {
+				serves[v] = !serves[v]
+				m.tables[v].Hold(m.now, idOf(v), Top*Level(wire.Bit(serves[v], 1)))
+			} else {
+				e := end{v, m.dice.IntN(len(m.peers[v]))}
+				m.set(e, m.cut[e])
+			}
+			m.run(t, time.Duration(m.dice.IntN(8))*round)
+		}
+		m.run(t, 30*time.Second)
+		for sink := range m.tables {
+			m.checkClimb(t, idOf(sink), sink)
+			joined := m.joined(sink)
+			for v, table := range m.tables {
+				if (table.Level(idOf(sink)) != None) != (joined[v] && serves[sink]) {
+					t.Fatalf("seed %d: node %d has level %d for node %d", seed, v, table.Level(idOf(sink)), sink)
+				}
+			}
+		}
+	}
+}
