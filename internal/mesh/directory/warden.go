@@ -107,7 +107,7 @@ func (r *roll) guardianOf(id wire.ID) (guardian wire.ID) {
 }
 
 func (r *roll) asWard(now time.Duration, id wire.ID, m member) member {
-	m.missing, m.moved, m.expires = false, relay.Anchors{r.guardianOf(id)}, max(m.expires, now+formerLife)
+	m.wasWard, m.missing, m.moved, m.expires = true, false, relay.Anchors{r.guardianOf(id)}, max(m.expires, now+formerLife)
 	return m
 }
 

@@ -50,3 +50,19 @@ func TestASideThatIsLittleHeavierMustStaySoToBeTheWorld(t *testing.T) {
 		t.Error("it never gives way")
 	}
 }
+
+// The exit has the lowest ID, so its label from before its death outweighs the side that is left.
+func TestADeadExitsEchoFromAStubMakesNoStubOfTheWorld(t *testing.T) {
+	table := gateOf(20, VeryThin)
+	dead := table.gate.exits[0]
+	tell(table, time.Second, radioSlot, advert{id: dead, level: Top - 50*Neper, label: table.gate.label})
+	tell(table, time.Second, wireSlot, advert{id: dead})
+	for now := time.Second; now < gateEchoLife; now += gateReviewGap {
+		if table.Advance(now); table.Level(dead) != None || table.World().Exit != 0 {
+			t.Fatalf("after %s the dead exit is at %d, in %+v", now, table.Level(dead), table.World())
+		}
+	}
+	if runFor(table, gateEchoLife, 2*gateEchoLife); table.FriendLevel(dead, radioSlot) == None {
+		t.Error("an offer that has lasted is still left out")
+	}
+}

@@ -12,13 +12,15 @@ import (
 // lowers those fields to the level of its own. They then end where that does, at the noise floor just beyond the gate's
 // anchors. One of these is the stub's warden: it lists the stub's names, and far mail climbs its field first.
 //
-// The gate stops lowering them, for as long as the stub lasts, if the stub asks for that or if the link must refuse all mail.
-// Every sender has to hear of the latter.
+// The gate stops lowering them, for as long as the stub lasts, if the stub is large or asks for that, or if the link must refuse
+// all mail. Every sender has to hear of the latter.
 const (
 	// A landmark's field is regional below this. No path is long enough to bring it there.
 	regionalBelow = Top / 2
 	// regionMargin allows for the dead bands of two fields, which hide different falls.
 	regionMargin = 3 * Neper
+	// A stub with more landmarks is a town, whose names would take minutes to reach a warden. The books have its pages already.
+	mostRegional = 8
 )
 
 // A Wardship is what an outer gate knows of its own anchors.
@@ -91,7 +93,7 @@ func (t *Table) IsOuterGate() bool {
 // does not fall, which would count down through the whole region.
 func (t *Table) reviewRegion(slot int, summarises bool) {
 	p, g := &t.ports[slot], &t.gate
-	far := g.wardship.Refused || p.older || t.askedBeyond(slot, needsFar) || p.limit.unpack().Load == MostLimit
+	far := g.wardship.Refused || p.older || t.askedBeyond(slot, needsFar) || p.limit.unpack().Load == MostLimit || t.townBeyond(slot)
 	inUse := p.gated && t.beyond(slot) > 0
 	lowers := p.gated && t.World().Exit == 0 && (p.crossing == tellsExits && summarises || g.wardship.Landmarks >= manyLandmarks)
 	switch p.far = far || inUse && (p.far || !lowers && p.region != None); {
@@ -102,6 +104,17 @@ func (t *Table) reviewRegion(slot int, summarises bool) {
 	default:
 		p.region = g.wardship.Level + regionMargin
 	}
+}
+
+// townBeyond leaves out the echoes of this side's exits, which have crossed the link before.
+func (t *Table) townBeyond(slot int) bool {
+	count := 0
+	for o, s := range t.gate.spares {
+		if r, ok := t.find(o.id); ok && o.slot == slot && s.taken != None && s.limit.unpack().Thin < VeryThin && !t.isNear(r) {
+			count++
+		}
+	}
+	return count > mostRegional
 }
 
 // lowered is the level at which the circuit is to take an advert that has come across a gate. The exits of a large and

@@ -46,3 +46,17 @@ func TestAMakeshiftLandmarkIsShunnedOnlyWhileTheWorldIsHeard(t *testing.T) {
 		t.Error("it does not ask for what it has shunned")
 	}
 }
+
+func TestAGateLowersTheFieldsOfAHamletAndNotThoseOfATown(t *testing.T) {
+	for beyond, lowered := range map[wire.ID]bool{mostRegional: true, mostRegional + 1: false} {
+		table := gateOf(100, VeryThin)
+		table.SetWardship(Wardship{Level: Floor + 10*Neper})
+		runFor(table, time.Second, 2*time.Second)
+		for i := range beyond {
+			tell(table, 2*time.Second, radioSlot, advert{id: landmark + 2*i, level: Top - Neper})
+		}
+		if runFor(table, 2*time.Second, 3*time.Second); table.IsRegional(landmark) != lowered || table.IsInner(landmark) == lowered {
+			t.Errorf("with %d landmarks beyond, one is at %d", beyond, table.Level(landmark))
+		}
+	}
+}

@@ -3,6 +3,7 @@ package field
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/sorts"
@@ -17,17 +18,23 @@ import (
 type spare struct {
 	advert
 	taken Level // by the circuit, which is None while it is left out
+	// echoUntil is set if it is one of this gate's own exits, which the stub tells back. It is Never while it is still an exit.
+	echoUntil time.Duration
 }
+
+// gateEchoLife is the longest that the withdrawal of an exit may wait on a full link, and its answer. An echo taken meanwhile
+// would bring a dead landmark back, with a label from before its death that may outweigh this whole side.
+const gateEchoLife = 30 * time.Second
 
 func (t *Table) isSpare(r uint16, l label) bool {
 	return l&atGate != 0 && (l.weight() == t.gate.weight || t.isNear(r))
 }
 
-func (t *Table) levelTaken(r uint16, slot int, a advert) Level {
-	if t.isSpare(r, a.label) || t.ports[slot].bypass.rests {
+func (t *Table) levelTaken(r uint16, slot int, s spare) Level {
+	if s.echoUntil != 0 || t.isSpare(r, s.label) || t.ports[slot].bypass.rests {
 		return None
 	}
-	return t.lowered(slot, a)
+	return t.lowered(slot, s.advert)
 }
 
 // screen returns an advert as the circuit is to take it.
@@ -41,7 +48,13 @@ func (t *Table) screen(r uint16, slot int, a advert) advert {
 	if t.gate.spares == nil {
 		t.gate.spares = map[offer]spare{}
 	}
-	s := spare{a, t.levelTaken(r, slot, a)}
+	s := spare{advert: a}
+	if a.label.exit() && a.label&atGate == 0 {
+		if s.echoUntil = t.gate.spares[o].echoUntil; t.ports[slot].crossing == tellsExits && slices.Contains(t.gate.exits, a.id) {
+			s.echoUntil = wire.Never
+		}
+	}
+	s.taken = t.levelTaken(r, slot, s)
 	if t.gate.spares[o] = s; s.taken == None {
 		return advert{id: a.id, label: a.label}
 	}
@@ -54,7 +67,15 @@ func (t *Table) reviewSpares(now time.Duration) {
 	byID := func(a, b offer) int { return cmp.Or(cmp.Compare(a.id, b.id), a.slot-b.slot) }
 	for _, o := range sorts.Sorted(maps.Keys(t.gate.spares), byID) {
 		s := t.gate.spares[o]
-		if r, ok := t.find(o.id); ok && s.taken != t.levelTaken(r, o.slot, s.advert) {
+		switch {
+		case now >= s.echoUntil || t.gate.near < manyLandmarks/2: // this gate may be the one that is cut off
+			s.echoUntil = 0
+		case !slices.Contains(t.gate.exits, o.id):
+			s.echoUntil = min(s.echoUntil, now+gateEchoLife)
+			t.gate.sparesAt = min(cmp.Or(t.gate.sparesAt, wire.Never), s.echoUntil)
+		}
+		t.gate.spares[o] = s
+		if r, ok := t.find(o.id); ok && s.taken != t.levelTaken(r, o.slot, s) {
 			t.hear(now, o.slot, s.advert)
 		}
 	}
