@@ -160,7 +160,9 @@ func (v *survey) readShared(name string) error {
 		}
 	})
 	if v.noteUnread(path, err); lost(err) {
-		v.resume, err = false, nil // it may stay, and one day give a segment bytes that this opening did not see
+		// It may stay, and one day give a segment bytes that this opening did not see. So none is continued.
+		v.unreadShared, v.resume = append(v.unreadShared, path), false
+		return nil
 	}
 	v.shared = append(v.shared, path)
 	return err
@@ -174,9 +176,17 @@ func (v *survey) emptyShared() error {
 		}
 	}
 	for _, path := range v.shared {
-		if err := v.files.remove(path); err != nil && (v.resume || !lost(err)) {
+		if err := v.files.remove(path); err != nil {
 			return err
 		}
+	}
+	for _, l := range v.logs {
+		if _, missing := l.missing(); missing > 0 && l.name != disk.Own {
+			return nil // a later opening may be able to read those
+		}
+	}
+	for _, path := range v.unreadShared {
+		v.files.remove(path)
 	}
 	return nil
 }

@@ -175,6 +175,25 @@ func TestTheLossOfASharedFileIsNoticed(t *testing.T) {
 	}
 }
 
+func TestASharedFileThatCannotBeReadIsKeptForALaterOpening(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := owing(t)
+		r.reading = func(path string, _ int64, n int) (int, error) {
+			if strings.Contains(path, sharedPrefix) {
+				return 0, syscall.EIO
+			}
+			return n, nil
+		}
+		if r.reopen().add("clinic", []byte("third")); r.Read("clinic", 2) != nil || r.Damage() == "" {
+			t.Fatal(contentOf(r, "clinic"), r.Damage())
+		}
+		r.reading = nil
+		if r.reopen().expectSecond(); string(r.Read("clinic", 3)) != "third" {
+			t.Error(contentOf(r, "clinic"))
+		}
+	})
+}
+
 func TestArrearsOfASegmentOnADeadSectorGoIntoACopy(t *testing.T) {
 	t.Parallel()
 	r := owing(t)
