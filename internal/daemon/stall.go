@@ -85,6 +85,7 @@ type writeWatch struct {
 	inFlight bool
 	ticks    int
 	hung     growth
+	ended    growth
 }
 
 func (w *writeWatch) tick() {
@@ -98,4 +99,7 @@ func (w *writeWatch) tick() {
 
 func (w *writeWatch) hangs() bool { return w.ticks >= writeTicks }
 
-func (w *writeWatch) finished() { w.inFlight, w.ticks = false, 0 }
+func (w *writeWatch) finished() {
+	w.inFlight, w.ticks = false, 0
+	w.ended.grew()
+}

@@ -20,6 +20,9 @@ func (n *Node) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted
 // Sent returns the state of a message that this node accepted.
 func (n *Node) Sent(now time.Duration, id string) (mail.Outcome, error) { return n.mail.Sent(now, id) }
 
+// AfterWaiting runs reads again for a call that has had [mail.ErrLapseUnstored], and has waited so long since it began.
+func (n *Node) AfterWaiting(waited time.Duration, read func()) { n.mail.AfterWaiting(waited, read) }
+
 // Cancel moves a message's deadline to now. It calls done exactly once.
 func (n *Node) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
 	n.mail.Cancel(now, id, done)

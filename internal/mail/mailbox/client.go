@@ -96,6 +96,15 @@ func (b *Box) Sent(now time.Duration, id string) (mail.Outcome, error) {
 	return outcome, b.unlessOlder(now, err)
 }
 
+// AfterWaiting is [outbox.Outbox.AfterWaiting].
+func (b *Box) AfterWaiting(waited time.Duration, read func()) {
+	if b.outbox == nil {
+		read()
+	} else {
+		b.outbox.AfterWaiting(waited, read)
+	}
+}
+
 // Contested is [outbox.Outbox.Contested], or false while the log is closed.
 func (b *Box) Contested(name identity.Name) bool { return b.outbox != nil && b.outbox.Contested(name) }
 

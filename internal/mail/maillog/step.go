@@ -6,7 +6,7 @@ import (
 	"harborline.example/voltmesh/internal/mail/mark"
 )
 
-// A step is doubled while its copy takes less than this, and otherwise halved.
+// A step is doubled while its copy takes less than this, or waits only for slow disks. Otherwise it is halved.
 const stepPatience = 2 * time.Second
 
 // A Stepper paces a long run of records. The log is copied in order, so on a thin link all other mail would wait for them.
@@ -20,7 +20,7 @@ type Stepper struct {
 func (s *Stepper) Next(now time.Duration, log *Log, least, most int) int {
 	if !log.Reached(Safe, s.Last) && !log.Reached(Confirmed, s.Last) {
 		_, wait := log.Copier.Backlog(now)
-		s.slow = s.slow || wait >= stepPatience
+		s.slow = s.slow || wait >= stepPatience && !log.Copier.AwaitsDisks(now, stepPatience)
 		return 0
 	}
 	if s.slow {

@@ -263,7 +263,7 @@ func (d Door) Shown(m *Letter) bool { return d.o.settlement.shown(m) }
 // Overdue fails if a deadline has passed so that no state can be shown until that is stored.
 func (d Door) Overdue(now, due time.Duration) error {
 	if d.o.reporter.late(now, due) {
-		return errLapseUnstored
+		return mail.ErrLapseUnstored
 	}
 	return nil
 }
