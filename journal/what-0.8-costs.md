@@ -34,4 +34,4 @@ The host was busy in the second run of bde0a6ae and the third of bf5794b4.
 | `Accept/delivered` | 7,170 to 7,668 | 6,893 to 7,747 |
 | `Accept`, in batches | 13,100 to 14,100 | 13,500 to 17,100 |
 
-Neither the further commit nor the two slow runs of `Accept/held` are traced. Each bug's own cost is in [its entry](bugs/).
+The further commit is [traced and gone](commits-that-ride.md#the-exports-lines). The two slow runs of `Accept/held` are not traced. Each bug's own cost is in [its entry](bugs/).
