@@ -50,5 +50,6 @@ With syncs of 4 s, 63 letters stayed pending past their deadlines, and now none 
 
 - **Where syncs overlap freely, a busy disk is slower,** since a write waits for the commit under way: 2.3 s against 1.9 above, before the moment's wait.
 - **That wait made keepers call their writes hung** from syncs of 3 s on. A write's 15 s now count from the end of the last one that began before it. With syncs of 3 s, that alone took the delivered letters from 331 to 1,853 of 3,363.
-- A common file that hangs stops every log, as `heads` always did. A friend's segment that hangs still stops no other.
+- A common file that hangs stops all friends' logs. The own log goes on once that sync has taken four times as long as the last, which the simulator leaves out. A friend's segment that hangs still stops no other.
+- **The first version could lose copies** in a read error that passed. [A tester found that,](bugs/the-shared-file-and-failing-disks.md) and two faults more.
 - The commits in a status and a report still count each log's write. A disk that keeps up makes more of them.

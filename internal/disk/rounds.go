@@ -18,6 +18,7 @@ type Rounds[Write any] struct {
 	waiting [2][]Write
 	last    Step
 	running bool
+	stalled bool // see SetAside
 }
 
 // Join has a write wait for a step's next sync.
@@ -26,7 +27,7 @@ func (r *Rounds[Write]) Join(step Step, w Write) { r.waiting[step] = append(r.wa
 // Begin returns the next sync and its writes. There are none if nothing waits, or the last sync has yet to End.
 func (r *Rounds[Write]) Begin() (step Step, writes []Write) {
 	for _, step := range [...]Step{Heads - r.last, r.last} {
-		if writes := r.waiting[step]; writes != nil && !r.running {
+		if writes := r.waiting[step]; writes != nil && !r.running && (step == Heads || !r.stalled) {
 			r.waiting[step], r.last, r.running = nil, step, true
 			return step, writes
 		}
@@ -36,3 +37,9 @@ func (r *Rounds[Write]) Begin() (step Step, writes []Write) {
 
 // End comes once the writes of that sync have joined their next step, or the node has heard of their end.
 func (r *Rounds[Write]) End() { r.running = false }
+
+// SetAside takes the place of End for a sync of Records that is overdue. Only heads are synced until it has Returned.
+func (r *Rounds[Write]) SetAside() { r.running, r.stalled = false, true }
+
+// Returned says that such a sync is over.
+func (r *Rounds[Write]) Returned() { r.stalled = false }

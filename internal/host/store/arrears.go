@@ -29,8 +29,9 @@ type arrears struct {
 }
 
 type owed struct {
-	paying  sync.Mutex // held while the segment's file is written
-	patches []patch    // in order; it needs the arrears' mu
+	paying    sync.Mutex // held while the segment's file is written
+	patches   []patch    // in order; it needs the arrears' mu
+	postponed bool       // to another opening, as the segment cannot be read; it is set before the first write
 }
 
 func newArrears() *arrears { return &arrears{segments: map[string]*owed{}} }
@@ -65,7 +66,7 @@ func (a *arrears) names() []string {
 // pay gives write a segment's patches, and forgets them if that succeeds. It must have synced them by then.
 func (a *arrears) pay(segment string, write func([]patch) error) error {
 	o, _ := a.find(segment)
-	if o == nil {
+	if o == nil || o.postponed {
 		return write(nil)
 	}
 	o.paying.Lock()
@@ -78,6 +79,11 @@ func (a *arrears) pay(segment string, write func([]patch) error) error {
 	defer a.mu.Unlock()
 	o.patches = slices.Clone(o.patches[len(patches):])
 	return nil
+}
+
+func (a *arrears) postpone(segment string) {
+	o, _ := a.find(segment)
+	o.postponed = true
 }
 
 // forgive comes before a segment is removed, as its file may go to another log.

@@ -8,7 +8,7 @@
 // The files by subject:
 //
 //	segment.go, heads.go, write.go   the formats, and an append
-//	rounds.go, shared.go, arrears.go syncs that several logs share
+//	rounds.go, shared*.go, arrears.go syncs that several logs share
 //	purge.go                         taking erased texts out of the files
 //	survey.go, origin.go, owner.go   what a start concludes: damaged, old, a copy, or another node's
 //	space.go, stock.go, quota.go     going on when the disk is full

@@ -150,19 +150,23 @@ func (s *Store) CheckWithheld(before Confirmed) error {
 // again, so the records are then read from the disk itself.
 func (v *survey) onDisk(end end) (next uint64) {
 	next = end.synced
-	file, err := v.files.openToRead(v.files.path(end.name))
-	if err != nil {
-		return next
-	}
-	err = errors.Join(file.Sync(), v.files.syncDir(v.files.dir), dropCache(file.File))
-	if file.Close(); err == nil {
-		bare := &survey{files: v.files}
-		bare.files.arrears = nil                         // that sync says nothing of a shared file
-		bare.scan(&end.segment, func(r label, _ int64) { // an error only ends the proof
+	if v.files.syncAndForget(end.name) == nil {
+		proof := &survey{files: v.syncedShared()}
+		proof.scan(&end.segment, func(r label, _ int64) { // an error only ends the proof
 			if r.index == next {
 				next++
 			}
 		})
 	}
 	return next
+}
+
+// syncAndForget syncs a file and its name, and has the next reads of it come from the disk.
+func (f files) syncAndForget(name string) error {
+	file, err := f.openToRead(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return errors.Join(file.Sync(), f.syncDir(f.dir), dropCache(file.File))
 }

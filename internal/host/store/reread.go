@@ -48,8 +48,8 @@ func (u unreadRecords) addFile(name string) {
 	}
 }
 
-// addLog takes a log that has just been checked.
-func (u unreadRecords) addLog(l log) {
+// addLog takes a log that has just been checked, and whether a shared file that may have its records could not be read.
+func (u unreadRecords) addLog(l log, shared bool) {
 	all := l.allSegments()
 	for i, seg := range all {
 		for _, h := range l.holes {
@@ -58,7 +58,7 @@ func (u unreadRecords) addLog(l log) {
 			} else if h.next == l.next { // the head may lag
 				h.next = 1 << 63
 			}
-			if seg.gone || seg.unreadable {
+			if seg.gone || seg.unreadable || shared {
 				u.add(seg.name, h)
 			}
 		}
@@ -122,7 +122,7 @@ func (s *Store) reread(name string) (records [][]byte, left unreadRecords) {
 			}
 		}
 	})
-	if err == nil {
+	if err == nil && (s.unreadShared == nil || strings.HasPrefix(name, disk.Own+".")) {
 		return records, nil
 	}
 	return records, left
@@ -195,6 +195,10 @@ func (s *Store) watchUnread(ctx context.Context, pause time.Duration) {
 		case <-ctx.Done():
 			return
 		case <-time.After(pause):
+		}
+		if s.unread.ofFriends() && s.sharedHealed() && writable(s.files.dir) {
+			s.fail(inDoubt(errors.New("a file with friends' copies can be read again")))
+			return
 		}
 		for name := range s.unread {
 			if records, _ := s.reread(name); records != nil && s.hasRoomFor(records) {

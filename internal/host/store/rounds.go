@@ -15,12 +15,12 @@ import (
 type rounds struct {
 	sync [2]func([]*seat) error // by step
 
-	mu       sync.Mutex
-	changed  sync.Cond
-	order    disk.Rounds[*seat]
-	awaited  []*seat
-	patience time.Duration // for those, once another waits
-	overdue  *time.Timer
+	mu      sync.Mutex
+	changed sync.Cond
+	order   disk.Rounds[*seat]
+	awaited []*seat
+	overdue *time.Timer
+	took    time.Duration // the last sync
 }
 
 // A seat is one write's place in the rounds.
@@ -62,27 +62,49 @@ func (r *rounds) wait(step disk.Step, s *seat) error {
 	r.order.Join(step, s)
 	r.release(func(other *seat) bool { return other == s })
 	for s.done = false; !s.done; {
-		if step, seats := r.order.Begin(); seats != nil {
-			r.lead(step, seats)
+		if next, seats := r.order.Begin(); seats != nil && next == step {
+			r.lead(next, seats)
 			continue
+		} else if seats != nil { // that one may hang, and this write need not
+			go func() {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				r.lead(next, seats)
+			}()
 		}
 		if len(r.awaited) > 0 && r.overdue == nil {
-			r.overdue = time.AfterFunc(r.patience, r.passAll)
+			r.overdue = time.AfterFunc(r.took/4+time.Millisecond, r.passAll)
 		}
 		r.changed.Wait()
 	}
 	return s.err
 }
 
+// lead makes a sync. One of friends' records that takes far longer than the last loses its turn, or it could stop the own log.
 func (r *rounds) lead(step disk.Step, seats []*seat) {
-	began := time.Now()
+	began, hasTurn := time.Now(), true
+	if step == disk.Records {
+		defer time.AfterFunc(longestTurn+4*r.took, func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if hasTurn {
+				hasTurn = false
+				r.order.SetAside()
+				r.changed.Broadcast()
+			}
+		}).Stop()
+	}
 	r.mu.Unlock()
 	err := r.sync[step](seats)
 	r.mu.Lock()
 	for _, s := range seats {
 		s.done, s.err = true, err
 	}
-	r.awaited, r.patience = seats, time.Since(began)/4+time.Millisecond
+	if r.took = time.Since(began); hasTurn {
+		r.awaited, hasTurn = seats, false
+	} else {
+		r.order.Returned()
+	}
 	r.changed.Broadcast()
 }
 

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"harborline.example/voltmesh/internal/disk"
@@ -19,10 +18,12 @@ import (
 // journal/one-commit-for-all.md has the figures.
 //
 // A shared file has a segment's format. What an entry says stays true until the next opening, which removes those files
-// before any write. So entries may be applied in any order, and more than once.
+// before any write, or continues none of their segments. So entries may be applied in any order, and more than once.
 
 // sharedPrefix is followed by a random number, so that no block of an earlier file passes for a part of this one.
 const sharedPrefix = "shared-"
+
+func newSharedName() string { return fmt.Sprintf("%s%016x", sharedPrefix, rand.Uint64()) }
 
 // An entry is a record of a shared file.
 type entry struct {
@@ -93,7 +94,7 @@ func (s *Store) syncShared(seats []*seat) error {
 		return errNotShared
 	}
 	if !f.log.hasTail() {
-		name := fmt.Sprintf("%s%016x", sharedPrefix, rand.Uint64())
+		name := newSharedName()
 		created, err := s.files.open(s.files.path(name), os.O_CREATE|os.O_EXCL)
 		if err != nil {
 			return err
@@ -146,77 +147,4 @@ func (s *Store) retireShared() (err error) {
 		s.fail(inDoubt(err))
 	}
 	return err
-}
-
-// readShared takes a file that the survey has found, if it is a shared one. What that has lost shows in the logs.
-func (v *survey) readShared(name string) error {
-	if !strings.HasPrefix(name, sharedPrefix) {
-		return nil
-	}
-	path := v.files.path(name)
-	err := v.files.eachRecord(name, &v.scanner, func(_ label, record []byte) {
-		if e, ok := decodeEntry(record); ok {
-			v.files.arrears.add(e.segment, e.patch)
-		}
-	})
-	if v.noteUnread(path, err); lost(err) {
-		// It may stay, and one day give a segment bytes that this opening did not see. So none is continued.
-		v.unreadShared, v.resume = append(v.unreadShared, path), false
-		return nil
-	}
-	v.shared = append(v.shared, path)
-	return err
-}
-
-// emptyShared removes the shared files, once the segments have all that was in them. The caller syncs the folder.
-func (v *survey) emptyShared() error {
-	for _, segment := range v.files.arrears.names() {
-		if err := v.orMove(segment, func() error { return v.files.catchUp(segment) }); err != nil {
-			return err
-		}
-	}
-	for _, path := range v.shared {
-		if err := v.files.remove(path); err != nil {
-			return err
-		}
-	}
-	for _, l := range v.logs {
-		if _, missing := l.missing(); missing > 0 && l.name != disk.Own {
-			return nil // a later opening may be able to read those
-		}
-	}
-	for _, path := range v.unreadShared {
-		v.files.remove(path)
-	}
-	return nil
-}
-
-// orMove runs a write that pays a segment's arrears. If its file is dead, they go into a copy, or are lost with the rest of it.
-func (v *survey) orMove(segment string, write func() error) error {
-	f, err := v.files, write()
-	if _, patches := f.arrears.find(segment); !lost(err) || len(patches) == 0 {
-		return err
-	}
-	err = f.arrears.pay(segment, func([]patch) error {
-		image, err := f.readAll(segment)
-		if lost(err) && !v.readWhole(segment) {
-			return nil
-		} else if err == nil {
-			err = f.writePurged(image, os.O_CREATE|os.O_TRUNC)
-		}
-		if err != nil {
-			return err
-		}
-		return f.succeed(segment)
-	})
-	if err != nil {
-		return err
-	}
-	return write()
-}
-
-// readWhole reports whether a log has a segment, and the survey had no error from it.
-func (v *survey) readWhole(name string) bool {
-	log, _, _, _ := parseSegmentName(name)
-	return slices.ContainsFunc(v.logs[log].allSegments(), func(seg segment) bool { return seg.name == name && !seg.gone && !seg.unreadable })
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -175,22 +176,73 @@ func TestTheLossOfASharedFileIsNoticed(t *testing.T) {
 	}
 }
 
-func TestASharedFileThatCannotBeReadIsKeptForALaterOpening(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := owing(t)
-		r.reading = func(path string, _ int64, n int) (int, error) {
-			if strings.Contains(path, sharedPrefix) {
-				return 0, syscall.EIO
+func TestAReadErrorThatPassesLosesNothingThatASharedFileHas(t *testing.T) {
+	for _, unreadable := range [][]string{{sharedPrefix}, {"clinic."}, {sharedPrefix, "clinic."}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := owing(t)
+			var mended atomic.Bool
+			fails := func(path string) error {
+				if !mended.Load() && slices.ContainsFunc(unreadable, func(prefix string) bool {
+					return path == r.files.path(prefix+"0.000000000001") || prefix == sharedPrefix && strings.Contains(path, prefix)
+				}) {
+					return syscall.EIO
+				}
+				return nil
 			}
-			return n, nil
+			r.reading = func(path string, _ int64, _ int) (int, error) { return 0, fails(path) }
+			if len(unreadable) == 1 && unreadable[0] != sharedPrefix {
+				r.before = func(_, path string) error { return fails(path) }
+			}
+			if r.reopen(); r.Read("clinic", 2) != nil || r.Damage() == "" {
+				t.Fatal(unreadable, contentOf(r, "clinic"), r.Damage())
+			}
+			// A keeper drops what is damaged, and the node may start again meanwhile.
+			must(t, r.do("clinic", disk.Write{Append: [][]byte{[]byte("third")}, DropBelow: 3}))
+			r.reopen()
+			mended.Store(true)
+			if time.Sleep(lastLook); r.broke.Load() == nil {
+				t.Fatal(unreadable, "is not tried again")
+			}
+			got := contentOf(r.reopen(), "clinic")
+			if !slices.ContainsFunc(got.records, func(b []byte) bool { return string(b) == "second" }) || r.sharedFiles() != nil {
+				t.Errorf("after an error from %v the log has %q, and %v is left", unreadable, got.records, r.sharedFiles())
+			}
+		})
+	}
+}
+
+func TestAReadOnlyDiskProvesWhatASharedFileHasPastTheHead(t *testing.T) {
+	t.Parallel()
+	r := owing(t)
+	must(t, r.do("clinic", disk.Write{Append: [][]byte{[]byte("third")}, Hint: true}))
+	must(t, r.heads.put(head{name: "clinic", first: 1, next: 3}, true)) // as after a kill between the syncs
+	r.before = func(step, _ string) error {
+		if !strings.HasPrefix(step, "sync") {
+			return syscall.EROFS
 		}
-		if r.reopen().add("clinic", []byte("third")); r.Read("clinic", 2) != nil || r.Damage() == "" {
-			t.Fatal(contentOf(r, "clinic"), r.Damage())
+		return nil
+	}
+	if err := r.reopen().CheckWithheld(Confirmed{}); err != nil || string(r.Read("clinic", 3)) != "third" {
+		t.Error(err, contentOf(r, "clinic"))
+	}
+}
+
+func TestASharedFileThatHangsDoesNotStopTheOwnLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, mended := owing(t), make(chan bool)
+		r.files.before = func(step, path string) error {
+			if step == "sync" && strings.Contains(path, sharedPrefix) {
+				<-mended
+			}
+			return nil
 		}
-		r.reading = nil
-		if r.reopen().expectSecond(); string(r.Read("clinic", 3)) != "third" {
-			t.Error(contentOf(r, "clinic"))
+		defer close(mended)
+		for _, log := range []string{disk.Own, "clinic"} {
+			r.Commit(log, disk.Write{Append: numbered(1, 10)})
 		}
+		must(t, r.Settle(<-r.finished))
+		synctest.Wait()
+		r.add(disk.Own, []byte("more"))
 	})
 }
 

@@ -48,10 +48,11 @@ type Store struct {
 
 	doubts
 
-	unread     unreadRecords // does not change once the store is open
-	noteUnread func() error  // saveUnread, until that has succeeded
-	unwatch    func()
-	watching   sync.WaitGroup
+	unread       unreadRecords // does not change once the store is open
+	unreadShared []string      // nor do the shared files that may have some of those
+	noteUnread   func() error  // saveUnread, until that has succeeded
+	unwatch      func()
+	watching     sync.WaitGroup
 
 	logs     map[string]log
 	inFlight map[string]*result
