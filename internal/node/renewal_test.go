@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -93,6 +94,10 @@ func (w guesthouse) becomesWhole(dark ...string) {
 
 // loseBesideAStaleFriend leaves only c3 in reach, which was off for what happens meanwhile. It returns the first Ana's cursor.
 func loseBesideAStaleFriend(t *testing.T, seed uint64, meanwhile func(guesthouse)) (w guesthouse, cursor string) {
+	return loseSoBesideAStaleFriend(t, seed, meanwhile, func(w guesthouse) { w.Wipe("clinic") })
+}
+
+func loseSoBesideAStaleFriend(t *testing.T, seed uint64, meanwhile, lose func(guesthouse)) (w guesthouse, cursor string) {
 	w = guesthouse{halfOpenTowns(t, seed)}
 	w.each(w.Kill, "c1", "c2")
 	w.add(earlierTray)
@@ -105,7 +110,7 @@ func loseBesideAStaleFriend(t *testing.T, seed uint64, meanwhile func(guesthouse
 	meanwhile(w)
 	w.Run(5 * time.Second)
 	w.each(w.Kill, "clinic", "c1", "c2")
-	w.Wipe("clinic")
+	lose(w)
 	w.each(w.Start, "clinic", "c3")
 	w.opensHalf("clinic")
 	w.Run(5 * time.Second)
@@ -331,4 +336,63 @@ func TestACursorOfATrayOnLoanGoesOnOnceTheNodeIsWhole(t *testing.T) {
 	cursor := w.has("", "new")
 	w.becomesWhole("c1", "c2")
 	w.has(w.has(cursor, "hers"))
+}
+
+func (w guesthouse) givesUp(dark ...identity.Name) {
+	w.t.Helper()
+	for _, friend := range dark {
+		if err := w.GiveUp("clinic", friend); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+	w.becomesWhole()
+}
+
+func renewAndGiveUp(t *testing.T, proof mail.Tray) guesthouse {
+	w, _ := loseBesideAStaleFriend(t, 1, passOn)
+	w.renew(proof)
+	w.deliver("new")
+	w.givesUp("c1", "c2")
+	w.has("", "new")
+	return w
+}
+
+func TestAProvenHolderKeepsHerNameThoughTheFriendsThatKnewAreGivenUp(t *testing.T) {
+	w := renewAndGiveUp(t, laterTray)
+	w.restart("clinic")
+	w.becomesWhole()
+	w.has("", "new")
+	w.each(w.Start, "c1", "c2")
+	w.Run(2 * resumption)
+	if w.has("", "hers", "new"); w.ana().Tray != laterTray {
+		t.Errorf("she is %+v", w.ana())
+	}
+}
+
+func TestARenewalWithNoProofGivesNoEarlierHoldersMailAfterAGiveUp(t *testing.T) {
+	knownissue.Expect(t, "A guest can get the mail of her name's last holder after a give-up")
+	renewAndGiveUp(t, 0)
+}
+
+func TestARestoredFoldersTokenProvesNothing(t *testing.T) {
+	w, cursor := loseSoBesideAStaleFriend(t, 1, passOn, func(w guesthouse) { w.RestoreBackup("clinic") })
+	w.renew(earlierTray)
+	w.deliver("new")
+	w.has(cursor, "new")
+}
+
+func TestACursorOfATrayOnLoanIsTakenAfterTheNextLoss(t *testing.T) {
+	w, _ := loseBesideAStaleFriend(t, 1, passOn)
+	w.renew(0)
+	w.deliver("new")
+	cursor := w.has("", "new")
+	w.becomesWhole("c1", "c2")
+	w.Run(time.Minute)
+	w.each(w.Kill, "clinic", "c3")
+	w.Wipe("clinic")
+	w.Start("clinic")
+	w.opensHalf("clinic")
+	w.Run(5 * time.Second)
+	w.renew(0)
+	w.has(cursor)
 }

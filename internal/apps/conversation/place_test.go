@@ -2,9 +2,12 @@ package conversation
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/apps/mute"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
@@ -126,7 +129,8 @@ func TestAHalfOpenNodeHidesAMessageOnceAnyFriendBringsItsErasure(t *testing.T) {
 	}
 }
 
-func TestARenewedPersonKeepsWhatSheWroteAndReadInATrayOnLoan(t *testing.T) {
+// onLoan leaves a half-open home, whose second Ana has the first one's tray. Only the farm knows better.
+func onLoan(t *testing.T, keptBefore bool) *town {
 	w := newTown(t, sim.Options{Check: true}, clinic, farm)
 	w.Kill(farm)
 	w.become("ana", 100)
@@ -139,7 +143,9 @@ func TestARenewedPersonKeepsWhatSheWroteAndReadInATrayOnLoan(t *testing.T) {
 		w.boot.People().Remove(now, mail.Person{Name: "ana", Tray: 100}, done)
 	})
 	w.become("ana", 101)
-	w.say(farm, "before")
+	if w.say(farm, "before"); !keptBefore {
+		w.must((*Book).Erase)
+	}
 	w.wait(10 * time.Second)
 	w.Kill(farm)
 	w.Start(clinic)
@@ -148,19 +154,34 @@ func TestARenewedPersonKeepsWhatSheWroteAndReadInATrayOnLoan(t *testing.T) {
 	w.wait(time.Minute)
 	w.must(func(_ *Book, now time.Duration, done func(error)) { w.boot.People().Renew(now, "ana", done) })
 	w.tray = 100
-	w.must((*Book).Begin)
 	w.wait(10 * time.Second)
 	d := w.draft(clinic, long("meanwhile", 20_000))
 	d.NewKey = true
 	if _, err := w.offer(d); err != nil {
 		t.Fatal(err)
 	}
-	w.getRead("answer")
+	return w
+}
 
+func (w *town) endLoan() {
 	w.Start(farm)
-	w.until("the node to be whole", func() bool { return w.boot.Status().Mail.CaughtUp && !w.boot.HalfOpen() })
+	w.wait(2 * time.Minute)
 	w.tray = 101
-	w.wait(10 * time.Second)
+}
+
+// hasTexts leaves out gaps and outcomes.
+func (w *town) hasTexts(want string) {
+	w.Helper()
+	isNews := func(word string) bool { return word == "gap" || word == "delivered" }
+	if got := strings.Join(slices.DeleteFunc(describe(w.read("").Entries), isNews), " "); got != want {
+		w.Errorf("the page has %q, not %q", got, want)
+	}
+}
+
+func TestARenewedPersonKeepsWhatSheWroteAndReadInATrayOnLoan(t *testing.T) {
+	w := onLoan(t, true)
+	w.getRead("answer")
+	w.endLoan()
 	w.alwaysShows(">before delivered >meanwhile delivered answer")
 	w.must(func(_ *Book, now time.Duration, done func(error)) {
 		again, _, err := w.readers(w.tray).Inbox(now, readers.Default, "", 10)
@@ -170,4 +191,52 @@ func TestARenewedPersonKeepsWhatSheWroteAndReadInATrayOnLoan(t *testing.T) {
 	})
 	w.loseDisk()
 	w.shows(">before delivered >meanwhile delivered answer")
+}
+
+func TestHerLinesFollowHerWhenAFriendThatWasGivenUpEndsTheLoan(t *testing.T) {
+	w := onLoan(t, true)
+	if err := w.GiveUp(home, farm); err != nil {
+		t.Fatal(err)
+	}
+	w.wait(time.Minute)
+	w.say(clinic, "later")
+	w.endLoan()
+	w.hasTexts(">before >meanwhile >later")
+}
+
+func TestHerStartAndHerMutesFollowHerFromATrayOnLoan(t *testing.T) {
+	w := onLoan(t, false)
+	w.must((*Book).Begin)
+	w.must(func(_ *Book, now time.Duration, done func(error)) {
+		mute.List{Node: w.boot, Tray: w.tray}.Add(now, "shop", done)
+	})
+	w.endLoan()
+	w.restart()
+	if page := w.read(""); !page.Kept || !slices.Equal(page.Muted, []string{"shop"}) {
+		t.Errorf("kept is %t, and she mutes %v", page.Kept, page.Muted)
+	}
+	w.hasTexts(">meanwhile")
+}
+
+func TestHerErasureFollowsHerFromATrayOnLoan(t *testing.T) {
+	w := onLoan(t, true)
+	w.markRead(clinic, w.get("erased")...)
+	w.eraseRead("")
+	w.get("unread")
+	w.endLoan()
+	for range 2 {
+		w.hasTexts("unread*")
+		w.restart()
+	}
+}
+
+func TestAPageThatRanOnLoanWithNoStartOfHersGoesOn(t *testing.T) {
+	knownissue.Expect(t, "A renewed person's first page can lack a message")
+	w := onLoan(t, false)
+	w.get("shown")
+	w.hasTexts(">meanwhile shown*")
+	w.endLoan()
+	w.ackAll()
+	w.must((*Book).Begin)
+	w.hasTexts(">meanwhile shown*")
 }

@@ -72,6 +72,9 @@ func (p People) Renew(now time.Duration, name string, done func(error)) {
 func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(error)) {
 	p.box.wake()
 	log := p.box.log
+	if log.Guard.Restored() { // a volume's snapshot brings back even the birth times of its files
+		holder.Tray = 0
+	}
 	t, err := p.lastKnown(now, holder.Name)
 	_, awake := p.Find(now, holder.Name)
 	sinceLoss := p.passedOn(now, log.InEraFor(now)) // a later letter is surely for her
@@ -86,6 +89,9 @@ func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(err
 			t.since = readingOf(log.Clock(now) - held)
 		}
 	case holder.Tray.Personal() && holder.Tray != t.Tray && !p.freedSinceLoss(holder.Name):
+		if t.Tray.Personal() && !slices.Contains(t.left, holder.Tray) { // the proof shows that the one in hand has left
+			t = t.ended()
+		}
 		t = tenancy{Person: holder, passing: sinceLoss, standing: guessed, left: t.left}
 	case t.Tray.Personal():
 		t.standing, t.passing = guessed, sinceLoss
@@ -131,6 +137,10 @@ func (p People) holder(latest tenancy) tenancy {
 func (p People) overrule(renewal, earlier tenancy) tenancy {
 	tables := p.box.state
 	gone := renewal.Name != renewal.Tray.StandInName() && (tables.HidesOwner(renewal.Tray, state.Beginning) || slices.Contains(earlier.left, renewal.Tray))
+	if !gone && earlier.Tray != renewal.Tray && slices.Contains(renewal.left, earlier.Tray) { // the friend with the later row was given up
+		renewal.standing = proven
+		return renewal
+	}
 	t := earlier
 	if !earlier.Tray.Personal() || tables.HidesOwner(earlier.Tray, earlier.at) { // the name was free, so she is its next holder
 		t = renewal
@@ -161,17 +171,12 @@ func heirs(all []tenancy) map[mail.Tray]mail.Tray {
 	return heir
 }
 
-// endLoans gives each person what she wrote and read in a tray that she had on loan.
+// endLoans gives each person what she did in a tray that she had on loan.
 func (p People) endLoans(now time.Duration, all []tenancy) {
-	p.box.loans = map[mail.Tray][]mail.Tray{}
 	for _, t := range all {
-		if !t.Tray.Personal() || len(t.joined) == 0 {
-			continue
-		}
-		p.box.loans[t.Tray] = t.joined
 		for _, lent := range t.joined {
-			for _, table := range [...]state.TableID{state.Lines, state.UnreadLines, state.ReadMarks, state.Readers} {
-				p.box.state.Bequeath(now, lent, t.Tray, table)
+			if t.Tray.Personal() && lent != t.Tray {
+				p.box.state.Bequeath(now, lent, t.Tray)
 			}
 		}
 	}
