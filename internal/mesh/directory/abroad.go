@@ -26,6 +26,7 @@ const (
 	// A poll is followed by a pause in proportion to its length, which a new name must wait for.
 	mostPolledAbroad = mostPolled / 4
 	mostUnpolled     = 1 << 16
+	mostConfirmed    = 4 // doublings of doubtedFor
 	// A crowded node asks again only after minutes.
 	absentMemory = 2 * time.Minute
 )
@@ -81,6 +82,10 @@ func (a *agent) inquireAbroad(now time.Duration, id wire.ID, q *inquiry, asker w
 			flags |= holdsUp
 		}
 		a.inquire(now, id, q, holder, flags&(wantsNews|holdsUp))
+		return
+	}
+	if q.present() && now < q.heardAt+stubDoubtedFor {
+		q.confirmed = mostConfirmed
 		return
 	}
 	a.foremost, a.pollAt = append(a.foremost, id), now

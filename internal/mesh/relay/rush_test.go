@@ -145,3 +145,43 @@ func TestARadioThatHasJustFailedIsNotTakenForOverloaded(t *testing.T) {
 		t.Errorf("the gate showed a load of %d", most)
 	}
 }
+
+// The first word of a name that is back may have an address that leads nowhere.
+func TestAHamletSoonAsksAgainForAnAddressThatHasFailed(t *testing.T) {
+	s := newShore(t, sim.Options{Seed: 1, Workers: 1}, nil)
+	s.loseFibre()
+	s.Run(time.Minute)
+	expectLetter(t, s.Network, "h9", "m111", promised)
+	s.Kill("m111")
+	s.Run(2 * time.Second)
+	lookUps := 0
+	s.watchRadio(func(inward bool, p *relay.Packet) {
+		if !inward && p.Kind == relay.Directory && !p.Upkeep {
+			lookUps++
+		}
+	})
+	s.write("h9", "m111")
+	if s.Run(10 * time.Second); lookUps == 0 {
+		t.Error("its landmark goes by the old answer")
+	}
+}
+
+func TestAGateLetsARepeatCrossWhoseFirstTryWasGivenUp(t *testing.T) {
+	s := newShore(t, sim.Options{Seed: 1, Workers: 1}, nil)
+	s.loseFibre()
+	s.Run(time.Minute)
+	expectLetter(t, s.Network, "h9", "m111", promised)
+	s.Kill("m111")
+	var tries []time.Duration
+	s.watchRadio(func(inward bool, p *relay.Packet) {
+		if !inward && p.Kind == relay.Body {
+			tries = append(tries, s.Now())
+		}
+	})
+	s.Run(2 * time.Second)
+	s.write("h9", "m111")
+	s.RunUntil(10*time.Second, func() bool { return len(tries) > 1 })
+	if len(tries) < 2 || tries[1]-tries[0] > 3*time.Second {
+		t.Errorf("tries crossed at %v", tries)
+	}
+}
