@@ -55,9 +55,11 @@ func TestASideThatIsLittleHeavierMustStaySoToBeTheWorld(t *testing.T) {
 func TestADeadExitsEchoFromAStubMakesNoStubOfTheWorld(t *testing.T) {
 	table := gateOf(20, VeryThin)
 	dead := table.gate.exits[0]
-	tell(table, time.Second, radioSlot, advert{id: dead, level: Top - 50*Neper, label: table.gate.label})
+	echo := advert{id: dead, level: Top - 50*Neper, label: table.gate.label}
 	tell(table, time.Second, wireSlot, advert{id: dead})
-	for now := time.Second; now < gateEchoLife; now += gateReviewGap {
+	runFor(table, time.Second, 2*time.Second)
+	tell(table, 2*time.Second, radioSlot, echo)
+	for now := 2 * time.Second; now < gateEchoLife; now += gateReviewGap {
 		if table.Advance(now); table.Level(dead) != None || table.World().Exit != 0 {
 			t.Fatalf("after %s the dead exit is at %d, in %+v", now, table.Level(dead), table.World())
 		}

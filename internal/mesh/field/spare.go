@@ -3,7 +3,6 @@ package field
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"harborline.example/voltmesh/internal/sorts"
@@ -18,23 +17,47 @@ import (
 type spare struct {
 	advert
 	taken Level // by the circuit, which is None while it is left out
-	// echoUntil is set if it is one of this gate's own exits, which the stub tells back. It is Never while it is still an exit.
-	echoUntil time.Duration
 }
 
 // gateEchoLife is the longest that the withdrawal of an exit may wait on a full link, and its answer. An echo taken meanwhile
 // would bring a dead landmark back, with a label from before its death that may outweigh this whole side.
 const gateEchoLife = 30 * time.Second
 
+// isEcho reports whether a stub tells back an exit that this gate has lately given. A small side may be the one that is cut off.
+func (t *Table) isEcho(a advert) bool {
+	return a.label.exit() && a.label&atGate == 0 && t.gate.given[a.id] != 0 && t.gate.near >= manyLandmarks/2
+}
+
+// noteGiven remembers the exits for a while after they have ceased to be, if a large side has given them.
+func (t *Table) noteGiven(now time.Duration, large bool) {
+	g := &t.gate
+	for id, until := range g.given {
+		if g.given[id] = min(until, now+gateEchoLife); now >= until {
+			delete(g.given, id)
+		}
+	}
+	if large && g.given == nil {
+		g.given = map[wire.ID]time.Duration{}
+	}
+	for _, id := range g.exits {
+		if large {
+			g.given[id] = wire.Never
+		}
+	}
+	for _, until := range g.given {
+		g.sparesAt = min(cmp.Or(g.sparesAt, wire.Never), until)
+	}
+}
+
 func (t *Table) isSpare(r uint16, l label) bool {
 	return l&atGate != 0 && (l.weight() == t.gate.weight || t.isNear(r))
 }
 
-func (t *Table) levelTaken(r uint16, slot int, s spare) Level {
-	if s.echoUntil != 0 || t.isSpare(r, s.label) || t.ports[slot].bypass.rests {
+func (t *Table) levelTaken(r uint16, slot int, a advert) Level {
+	if t.isEcho(a) || t.isSpare(r, a.label) || t.ports[slot].bypass.rests {
 		return None
 	}
-	return t.lowered(slot, s.advert)
+	return t.lowered(slot, a)
 }
 
 // screen returns an advert as the circuit is to take it.
@@ -48,13 +71,7 @@ func (t *Table) screen(r uint16, slot int, a advert) advert {
 	if t.gate.spares == nil {
 		t.gate.spares = map[offer]spare{}
 	}
-	s := spare{advert: a}
-	if a.label.exit() && a.label&atGate == 0 {
-		if s.echoUntil = t.gate.spares[o].echoUntil; t.ports[slot].crossing == tellsExits && slices.Contains(t.gate.exits, a.id) {
-			s.echoUntil = wire.Never
-		}
-	}
-	s.taken = t.levelTaken(r, slot, s)
+	s := spare{a, t.levelTaken(r, slot, a)}
 	if t.gate.spares[o] = s; s.taken == None {
 		return advert{id: a.id, label: a.label}
 	}
@@ -67,15 +84,7 @@ func (t *Table) reviewSpares(now time.Duration) {
 	byID := func(a, b offer) int { return cmp.Or(cmp.Compare(a.id, b.id), a.slot-b.slot) }
 	for _, o := range sorts.Sorted(maps.Keys(t.gate.spares), byID) {
 		s := t.gate.spares[o]
-		switch {
-		case now >= s.echoUntil || t.gate.near < manyLandmarks/2: // this gate may be the one that is cut off
-			s.echoUntil = 0
-		case !slices.Contains(t.gate.exits, o.id):
-			s.echoUntil = min(s.echoUntil, now+gateEchoLife)
-			t.gate.sparesAt = min(cmp.Or(t.gate.sparesAt, wire.Never), s.echoUntil)
-		}
-		t.gate.spares[o] = s
-		if r, ok := t.find(o.id); ok && s.taken != t.levelTaken(r, o.slot, s) {
+		if r, ok := t.find(o.id); ok && s.taken != t.levelTaken(r, o.slot, s.advert) {
 			t.hear(now, o.slot, s.advert)
 		}
 	}
