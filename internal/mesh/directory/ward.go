@@ -204,7 +204,7 @@ func (g *guardian) tell(now time.Duration) {
 		m.body = l.append(m.body)
 	}
 	g.send(now, relay.Address{ID: g.warden}, m)
-	g.dueAt, g.tries = now+g.slowness(now)+gatePatience<<min(g.tries/2, 3), g.tries+1
+	g.dueAt, g.tries = now+g.slowness(now)+gatePatience<<min(g.tries, 2)+g.airtime(g.warden, 2*len(m.body)), g.tries+1
 }
 
 // changes are as many as fit a message. The page of before the cut lists many who are outside, so only those count who have said that they are not.

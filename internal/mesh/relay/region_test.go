@@ -111,6 +111,11 @@ func TestAHamletIsHeardEverywhereIfNoWardenWillDo(t *testing.T) {
 				t.Error("the far corner does not hear its landmark")
 			}
 			s.exchange("h", "m", 6*time.Second)
+			s.Run(5 * time.Minute) // until then, any landmark of a high rank may be taken for a mistake of the start
+			s.Restore("h15", "m200")
+			if s.Run(10 * time.Second); len(s.landmarksOf("h")) == 0 {
+				t.Error("the anchor that senders know has gone with the stub")
+			}
 		})
 	}
 }
