@@ -46,9 +46,30 @@ All changes together, with [the notes' ends](commits-that-ride.md). Simulated as
 
 With syncs of 4 s, 63 letters stayed pending past their deadlines, and now none does. All mail is still late there.
 
+200 real processes shared one ext4 with no journal, on an emulated device that takes 1 ms for each write or flush, one at a time. They had calm traffic for 45 s, on three seeds.
+The first two rows took turns, and the third came later, on a machine that others kept busy.
+
+| | Median, s | p99, s | Late letters | The device's writes a message | Its KB | Commits |
+|---|---|---|---|---|---|---|
+| Before | 16.6, 17.0, 16.3 | 37.0, 37.7, 34.3 | 25, 17, 6 | 75 to 78 | 149 to 154 | 23.0 to 23.8 |
+| Shared syncs | 4.5, 4.2, 4.5 | 8.9, 10.3, 7.7 | 0 | 51 to 55 | 124 to 130 | 26.8 to 27.8 |
+| And the notes' ends | 4.4, 4.1, 4.1 | 7.7, 9.5, 7.7 | 0 | 48 to 50 | 117 to 123 | 22.1 to 22.2 |
+
+The device saw only 3 to 5 flushes a message, as the kernel merges them. So a sync costs such a disk its two writes: the sector and the inode.
+On a quick disk the same runs had a p99 of 316, 263 and 262 ms before, and 296, 323 and 251 now, with the same memory.
+
+A hub with nine friends that each write once a second, under `strace`, three times each. These are for each of its commits, and the writes include the mark's, which is not synced:
+
+| Delay of a sync | Syncs | Writes | Bytes | Time, ms |
+|---|---|---|---|---|
+| 1 ms, before | 2.03 to 2.05 | 3.1 | 1,563 to 1,582 | 5 to 7 |
+| Now | 1.80 to 1.85 | 2.9 | 1,694 to 1,715 | 5 to 7 |
+| 250 ms, before | 2.03 to 2.05 | 3.1 | 1,849 to 1,862 | 510 to 515 |
+| Now | **0.28 to 0.29** | 2.0 | 1,924 to 2,001 | 575 to 583 |
+
 ## Costs
 
-- **Where syncs overlap freely, a busy disk is slower,** since a write waits for the commit under way: 2.3 s against 1.9 above, before the moment's wait.
+- **Where syncs overlap freely, a busy disk is slower,** since a write waits for the commit under way: by 13% under `strace`, whose delays do. It also writes up to 8% more bytes into its files.
 - **That wait made keepers call their writes hung** from syncs of 3 s on. A write's 15 s now count from the end of the last one that began before it. With syncs of 3 s, that alone took the delivered letters from 331 to 1,853 of 3,363.
 - A common file that hangs stops all friends' logs. The own log goes on once that sync has taken four times as long as the last, which the simulator leaves out. A friend's segment that hangs still stops no other.
 - **The first version could lose copies** in a read error that passed. [A tester found that,](bugs/the-shared-file-and-failing-disks.md) and two faults more.
