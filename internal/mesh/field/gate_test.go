@@ -1,6 +1,7 @@
 package field
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +67,21 @@ func TestADeadExitsEchoFromAStubMakesNoStubOfTheWorld(t *testing.T) {
 	}
 	if runFor(table, gateEchoLife, 2*gateEchoLife); table.FriendLevel(dead, radioSlot) == None {
 		t.Error("an offer that has lasted is still left out")
+	}
+}
+
+// A blackout takes the friend, and the landmark with the lowest ID, which the friend had given as an exit.
+func TestADeadFriendsExitsMakeNoStubOfTheWorld(t *testing.T) {
+	table := gateOf(20, VeryThin)
+	exit := advert{id: table.gate.exits[0], level: Top - 10*Neper, label: table.gate.label | atGate}
+	tell(table, time.Second, radioSlot, exit)
+	tell(table, time.Second, wireSlot, advert{id: exit.id})
+	runFor(table, time.Second, 10*time.Second)
+	if adverts, _ := drain(table, radioSlot); table.World().Exit != 0 || !slices.Contains(adverts, advert{again: true}) {
+		t.Errorf("it is in %+v, and tells %v", table.World(), adverts)
+	}
+	tell(table, 10*time.Second, radioSlot, exit)
+	if runFor(table, 10*time.Second, 20*time.Second); table.World().Exit != exit.id {
+		t.Error("it does not give way to a friend that says so again")
 	}
 }

@@ -17,6 +17,14 @@ import (
 type spare struct {
 	advert
 	taken Level // by the circuit, which is None while it is left out
+	peer  bool  // both gates had one weight when it came
+	asked bool  // the friend is to tell it again
+}
+
+// outdated reports whether a spare outweighs this side only because that has lost a few landmarks since. Its gate would
+// have lost them too, and may be dead.
+func (t *Table) outdated(s spare) bool {
+	return s.peer && s.label.weight() > t.gate.weight && !s.label.weight().dwarfs(t.gate.weight) && t.gate.near >= manyLandmarks
 }
 
 // gateEchoLife is the longest that the withdrawal of an exit may wait on a full link, and its answer. An echo taken meanwhile
@@ -71,7 +79,7 @@ func (t *Table) screen(r uint16, slot int, a advert) advert {
 	if t.gate.spares == nil {
 		t.gate.spares = map[offer]spare{}
 	}
-	s := spare{a, t.levelTaken(r, slot, a)}
+	s := spare{advert: a, taken: t.levelTaken(r, slot, a), peer: a.label&atGate != 0 && a.label.weight() == t.gate.weight}
 	if t.gate.spares[o] = s; s.taken == None {
 		return advert{id: a.id, label: a.label}
 	}
@@ -84,8 +92,15 @@ func (t *Table) reviewSpares(now time.Duration) {
 	byID := func(a, b offer) int { return cmp.Or(cmp.Compare(a.id, b.id), a.slot-b.slot) }
 	for _, o := range sorts.Sorted(maps.Keys(t.gate.spares), byID) {
 		s := t.gate.spares[o]
-		if r, ok := t.find(o.id); ok && s.taken != t.levelTaken(r, o.slot, s.advert) {
+		switch r, ok := t.find(o.id); {
+		case !ok || s.taken == t.levelTaken(r, o.slot, s.advert):
+		case !t.outdated(s):
 			t.hear(now, o.slot, s.advert)
+		case !s.asked:
+			s.asked = true
+			t.gate.spares[o] = s
+			t.askAgain(o.slot)
+			t.ports[o.slot].haste |= Quick
 		}
 	}
 }
