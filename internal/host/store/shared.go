@@ -142,7 +142,11 @@ func (s *Store) retireShared() (err error) {
 		err = errors.Join(err, s.files.catchUp(segment))
 	}
 	if err == nil {
-		f.retired = slices.DeleteFunc(f.retired, func(name string) bool { return s.files.remove(s.files.path(name)) == nil })
+		f.retired = slices.DeleteFunc(f.retired, func(name string) bool {
+			failure := s.files.remove(s.files.path(name))
+			err = errors.Join(err, failure)
+			return failure == nil
+		})
 	} else if !full(err) && !outOfDescriptors(err) { // those pass, and the next file's end tries again
 		s.fail(inDoubt(err))
 	}

@@ -288,6 +288,20 @@ func TestNoSharedFileHasTheOwnLogOrOneThatIsErased(t *testing.T) {
 	}
 }
 
+func TestNoRecordIsReplacedWhileASharedFileCouldBringItBack(t *testing.T) {
+	t.Parallel()
+	r := owing(t)
+	r.files.before = func(step, path string) error {
+		if step == "remove" && strings.Contains(path, sharedPrefix) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	if r.do("clinic", disk.Write{Replace: map[uint64][]byte{2: []byte("erased")}}) == nil {
+		t.Error("it has succeeded")
+	}
+}
+
 func FuzzEntry(f *testing.F) {
 	f.Add(entry{segment: segmentName("clinic", 0, 1), patch: patch{700, []byte("bytes")}}.encode())
 	f.Fuzz(func(t *testing.T, record []byte) {
