@@ -1,6 +1,6 @@
 # Resumes within five seconds
 
-All figures are from the simulator, one run each. **No real run of many machines had these changes when this was written.**
+Figures are single runs in the simulator, unless they are called real.
 
 ## The problem
 
@@ -52,9 +52,9 @@ The slower of seed 2's two pairs took 16 s. It was not traced, and later runs of
 
 | Left out, with regional fields | Gain |
 |---|---|
-| The new clock; seeds 2 and 3 | The heal's p99 is 8.0 and 8.0 without it, against 3.7 and 3.6. That is nearly all of the gain at this size. |
+| The new clock | The heal's p99 is 8.9, 8.0 and 8.0 without it, against 3.3, 3.7 and 3.6. That is nearly all of the gain at this size. |
 | The backlog's lane | None on the coast, whose cut is far from full. On the full cut with quick turns, 129 to 152 fresh letters took over a second without it, and 73 with it. |
-| Quick books, the one try and telling askers | The heal's slowest pair takes 4.5, 4.4 and 4.6 s without them, against 3.6, 4.2 and 4.0. At the power's return 4, 1 and 1 pairs take over 5 s, against 2, 5 and 1. |
+| Quick books, the one try and telling askers | The heal's slowest pair takes 4.5, 4.4 and 4.6 s without them, against 3.6, 4.2 and 4.0. At the power's return 4, 1 and 1 pairs take over 5 s, against 2, 5 and 1. Among 8,000 nodes that pair takes 7.4 s against 3.9, and 13 against 7 are over 5 s at the power's return. But that run had 1 late letter across a radio, against 5; those were not traced. |
 | Greeting under lag | None at this size, beside the rest. Among 8,000, with the agents' change and the back-off's, it took the restart's pairs over 5 s from 48 to 16. |
 | No hedges | Within the noise: 133 slow letters on the full cut. |
 
@@ -68,8 +68,21 @@ The shorter patience after a notice shows only in single traces. In the test of 
 
 **Wrong guess:** that a sender's own lag shows the load which its mail meets. On the full cut the traced senders mostly had under 20 ms, while the cores averaged 74% and the cut's links had queues. So the lanes at those links protect fresh mail, and the clock only spares a machine that is full.
 
+## At full size
+
+A real run of 40,000 at 82d28603 **misses the target.** It had the other work on floods, radios and disks too, and only two slow machines, so the gain is not these changes' alone.
+
+| Real, in seconds | Pairs: p50 and p99 | Nine machines in ten | The run before |
+|---|---|---|---|
+| The power returns | 4.7; 9.7 | 10.5 | 5.2; 37; 40 |
+| The split heals | 3.7; 7.5 | 9.3 | 4.8; 20; 22 |
+
+A pair's time did not depend on when its first letter was offered, as its turn would. So the turns most likely no longer set the tail. The heal's slowest senders were on many machines, most often those beside the cut.
+Other mail's p99 was 3.6 s in the heal's 10 s, when the cores were 65% busy and threads queued 13 times as long as they ran. The steps of single real pairs were not traced, since a real run does not record them.
+
 ## What stands in the way
 
+- **The work itself** (reasoned from that load). A pair needs its three crossings and its commits, and 22,000 of them come on top of the heal's adverts. Turns only choose whether old or fresh mail waits.
 - **A restarted sender holds its earlier letters for 10 s** if no friend stayed on and one is still dark, since that one may yet time the outage. That guards ages and deadlines, and was left. It is one to three pairs of a restart here.
 - **A start waits 2 s for dark friends,** which is most of the median after the power's return. A few of 1,600 opened only after 5 to 8 s; those were not traced.
 - **One slow machine is a destination of nearly all the others.** With 160 of 3,000 nodes on cores of half the speed and commits of 0.5 s, 119 of the restart's 657 pairs took over 5 s, and 23 of the heal's 1,545. Their nodes opened after 3 to 4 s. So the target by machine may be missed while the pairs' p99 is near it.
