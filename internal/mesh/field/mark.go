@@ -66,12 +66,15 @@ func (t *Table) SetMakeshift(now time.Duration, is bool) {
 }
 
 // InWorld reports whether this node is in no stub, and reaches many landmarks by no very thin link.
-func (t *Table) InWorld() bool {
+func (t *Table) InWorld() bool { return len(t.labels.own) == 0 && t.reachesMany(VeryThin-1) }
+
+// reachesMany reports whether many lasting landmarks have ways that are no thinner than that.
+func (t *Table) reachesMany(thin uint8) bool {
 	count := 0
 	for _, r := range t.transits.rows {
-		if w := &t.rows[r]; w.said >= regionalBelow && w.limit.unpack().Thin < VeryThin && t.marking.own[w.id] != makeshift {
+		if w := &t.rows[r]; w.said >= regionalBelow && w.limit.unpack().Thin <= thin && t.marking.own[w.id] != makeshift {
 			if count++; count >= manyLandmarks {
-				return len(t.labels.own) == 0
+				return true
 			}
 		}
 	}
@@ -134,7 +137,7 @@ func (t *Table) findMouth() int {
 			return len(up) == 1 && up[0].Slot == slot
 		}
 		p := &t.ports[slot]
-		if l.series > 0 && p.drop <= longestMouth && p.limit.unpack().Thin == 0 && t.nearlyAll(onlyWay) && t.nodesBehind(slot) <= mostNodesInPocket {
+		if l.series > 0 && p.drop <= longestMouth && p.limit.unpack().Thin == 0 && t.nearlyAll(onlyWay) && t.reachesMany(MostRoomy) && t.nodesBehind(slot) <= mostNodesInPocket {
 			return slot + 1
 		}
 	}

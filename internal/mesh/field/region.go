@@ -95,7 +95,9 @@ func (t *Table) reviewRegion(slot int, summarises bool) {
 	p, g := &t.ports[slot], &t.gate
 	far := g.wardship.Refused || p.older || t.askedBeyond(slot, needsFar) || p.limit.unpack().Load == MostLimit || t.townBeyond(slot)
 	inUse := p.gated && t.beyond(slot) > 0
-	lowers := p.gated && t.World().Exit == 0 && (p.crossing == tellsExits && summarises || g.wardship.Landmarks >= manyLandmarks)
+	// In a chain of small towns on thin bridges, any may become a stub, and each change of warden would cross them all.
+	wide := inUse && p.region != None || t.reachesMany(MostRoomy)
+	lowers := p.gated && t.World().Exit == 0 && (p.crossing == tellsExits && summarises && wide || g.wardship.Landmarks >= manyLandmarks)
 	switch p.far = far || inUse && (p.far || !lowers && p.region != None); {
 	case p.far || !lowers:
 		p.region = None
