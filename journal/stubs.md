@@ -30,7 +30,7 @@ In that study, shorter timeouts for mail gained nothing, and gates that were ele
 Here the exits are landmarks that exist anyway. The inner gate serves only after the cut, and only if its hamlet has no landmark. Former anchors forward by the stub's page. The price is a few seconds at the cut, and a new landmark's empty book.
 
 **A stub's landmark is still heard everywhere.** That is one for each cut-off hamlet that had none: about 215 at 40,000 nodes if all 270 are cut off (reasoned). The sixth version elects at least as many after such a cut.
-To keep that field regional, an exit would have to list the hamlet's names on its own page and forward their mail, and every address would have to name that exit. That was not built.
+To keep that field regional, an exit would have to list the hamlet's names on its own page and forward their mail, and every address would have to name that exit. That was [built later](regional-fields.md).
 
 **The heavier side is the world.** The lowest rank cannot be the root, since it lies in a hamlet one time in five. A weight is the bit length of a side's count of landmarks, and then its lowest ID, so two gates agree exactly if they are on one side.
 

@@ -23,7 +23,7 @@ const (
 	// A warden may have lost its book with no word that came through.
 	wardsAgainAfter = 2 * time.Minute
 	// A stub whose landmark has gone so long with no warden's answer is heard everywhere, which needs none.
-	wardlessFor = 40 * time.Second
+	wardlessFor = 20 * time.Second
 
 	// A gate that restarts with its town hears a hamlet's landmark before the world's. It expects those for this long.
 	expectedFor = 10 * time.Second
@@ -200,6 +200,9 @@ func (g *guardian) tell(now time.Duration) {
 		g.number++
 	}
 	m := message{verb: verbWards, subject: g.relay.Landmark, number: g.number}
+	if g.tries > 0 { // the first may well outrun the field
+		m.later = []byte{laterShort: 1}
+	}
 	for _, l := range g.telling {
 		m.body = l.append(m.body)
 	}
@@ -230,6 +233,8 @@ func (g *guardian) hearWarded(now time.Duration, m message) {
 	switch {
 	case m.subject != g.warden || g.warden == 0:
 		return
+	case m.field(laterShort) != 0:
+		g.far = g.far || g.tries > 0
 	case m.number == 0 && (g.number > 1 || g.tries == 0):
 		g.beginAfresh(now)
 	case m.number == g.number && g.tries > 0:

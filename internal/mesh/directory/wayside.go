@@ -29,6 +29,8 @@ func (w *Wayside) Passing(now time.Duration, slot int, p *relay.Packet) {
 	case err != nil:
 	case m.verb == verbHello:
 		w.passHello(now, slot, p, m)
+	case m.verb == verbWards:
+		w.passWards(now, slot, p, m)
 	case m.verb == verbTether:
 		w.relay.Tether(now, slot, p)
 	case m.verb == verbShort:
@@ -45,5 +47,14 @@ func (w *Wayside) passHello(now time.Duration, slot int, p *relay.Packet, m mess
 		m.number |= helloReported
 		p.Payload = m.encode()
 		w.relay.SendBy(now, slot, packetOf(relay.Address{ID: p.From}, message{verb: verbShort, subject: p.To.ID}))
+	}
+}
+
+// passWards does the same for a stub's landmark, whose warden could not answer it.
+func (w *Wayside) passWards(now time.Duration, slot int, p *relay.Packet, m message) {
+	if m.field(laterShort) != 0 && w.relay.Fields.Level(m.subject) == field.None {
+		w.relay.SendBy(now, slot, packetOf(relay.Address{ID: m.subject}, message{verb: verbWarded, subject: p.To.ID, later: m.later}))
+		m.later = nil
+		p.Payload = m.encode()
 	}
 }

@@ -120,6 +120,20 @@ func TestAHamletIsHeardEverywhereIfNoWardenWillDo(t *testing.T) {
 	}
 }
 
+func TestAHamletWhoseFieldFallsShortOfItsWardenIsSoonHeardEverywhere(t *testing.T) {
+	s := newShore(t, sim.Options{Seed: 1, Workers: 1}, nil)
+	s.loseFibre()
+	s.Run(time.Minute)
+	beyond := slices.DeleteFunc(s.landmarksOf("m"), func(name identity.Name) bool { return s.hears(name, "h0") })
+	tamper(s.Network, "m20", func(r *relay.Relay, _ time.Duration) {
+		r.Fields.SetWardship(field.Wardship{Warden: beyond[0].ID() | 1})
+	})
+	if s.Run(13 * time.Second); !s.hears(farCorner, "h0") {
+		t.Error("the far corner does not hear its landmark")
+	}
+	s.exchange("h", "m", 6*time.Second)
+}
+
 // Both places have names of low rank, and join a network that has its landmarks already.
 func TestOnlyALargePlaceOnOneLinkElectsLandmarks(t *testing.T) {
 	long.Test(t)
