@@ -27,7 +27,8 @@ The end now shares the outcome's commit, and goes to each other friend with its 
 | Their median; p99, ms | 2,510; 3,705 | 2,383; 3,647 |
 
 The first seed's slowest resume was not traced. On one seed each, a storm of 1,000 went from 15.1 commits to 14.9 and from a p99 of 397 ms to 394, and `shapes.py radio` with 600 nodes from 15.9 to 15.7 and from 1,365 ms to 1,376.
-A scenario of 2,000 nodes on islands went from 17.1 commits to 16.4, but from a p99 of 17.9 s to 23.7, and from 32 violations to 36. That is one seed, and was not traced.
+Three seeds of 2,000 nodes on islands went from 17.0 or 17.1 commits to 16.4. Their p99 was 17.9, 18.6 and 22.8 s, and is 23.7, 24.6 and 16.7. They had 32, 18 and 62 violations, and have 36, 70 and 11.
+The first two looked like a regression, and the third reversed them. That was not traced.
 
 **The cost** is a wait, after three faults. The sender loses its disk within a minute of the delivery, both keepers of the outcome are absent, and the destination loses its disk or keys. New mail to that name then waits for a keeper, or for the old deadline. That window was one second.
 
