@@ -33,3 +33,14 @@ func TestALostQuestionIsSoonRepeatedAfterAWaitForACopy(t *testing.T) {
 		t.Errorf("it waits for %s", wait)
 	}
 }
+
+func TestANameThatIsBackNeedsNoCheck(t *testing.T) {
+	var p Path[int]
+	for serial := uint32(0); !p.NeedsCheck(); serial++ {
+		p.Asked(p.waitingSince+time.Minute, serial, 30, 0)
+		p.Expire(p.Due(), func(int) {})
+	}
+	if p.Returned(); p.NeedsCheck() {
+		t.Error("a check goes with its first try")
+	}
+}

@@ -70,10 +70,10 @@ func (a *agent) precedenceOf(asker wire.ID, flags uint64) precedence {
 // inquireAbroad asks an exit if the ration allows, and otherwise takes the name for absent until a poll lists it.
 func (a *agent) inquireAbroad(now time.Duration, id wire.ID, q *inquiry, asker wire.ID, flags uint64) {
 	holder := a.holder(id, q.tries)
-	if holder == 0 || now < q.nextAt || q.listed && q.tries == 0 {
+	if holder == 0 || now < q.nextAt || slices.Contains(a.listed, id) {
 		return
 	}
-	q.asker = 0
+	q.asker = 0 // this name does not count
 	q.asker, q.precedence = asker, a.precedenceOf(asker, flags)
 	cost := a.airtime(a.world.Exit, questionBytes)
 	if burst := int(time.Duration(q.precedence+1) * precedenceBurst / cost); a.questions.Take(now, 1, max(burst, int(q.precedence)+1), cost*stubPollShare) == 0 {

@@ -41,8 +41,3 @@ func (p *Packet) opensExchange() bool {
 func (r *Relay) waitsOutRush(slot int, first, p *Packet) bool {
 	return p.gateSize > 0 && p.lane() == receiptLane && first.lane() != receiptLane && r.wait(slot) >= gateRush
 }
-
-// gateBundle is how long a parcel may take. A long queue is worth fewer headers.
-func (r *Relay) gateBundle(slot int) time.Duration {
-	return min(max(longestBundle, r.wait(slot)/8), 2*longestBundle)
-}

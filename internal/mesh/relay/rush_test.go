@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -79,9 +80,9 @@ func TestAHealFindsTheRecordsOfAHamletsWaitingMailAcrossItsRadioAlready(t *testi
 // queueAtGate has the outer gate send packets of one kind and size, and returns the last.
 func (s *shore) queueAtGate(count int, like relay.Packet, size int) (last *relay.Packet) {
 	tamper(s.Network, "m20", func(r *relay.Relay, now time.Duration) {
-		for range count {
+		for i := range count {
 			last = new(like)
-			last.To.ID, last.Payload = identity.Name("h0").ID(), make([]byte, size)
+			last.To.ID, last.Payload = identity.Name("h0").ID(), append(bytes.Repeat([]byte{0x7f}, size-1), byte(i))
 			r.SendBy(now, r.Links.Find(last.To.ID).Slot, last)
 		}
 	})
@@ -183,5 +184,22 @@ func TestAGateLetsARepeatCrossWhoseFirstTryWasGivenUp(t *testing.T) {
 	s.RunUntil(10*time.Second, func() bool { return len(tries) > 1 })
 	if len(tries) < 2 || tries[1]-tries[0] > 3*time.Second {
 		t.Errorf("tries crossed at %v", tries)
+	}
+}
+
+// A letter from another stub has no certificate, and has waited for the gate once.
+func TestTheRecordThatAHeldDatagramNeedsGoesAheadAtAGate(t *testing.T) {
+	s := newShore(t, sim.Options{Seed: 1, Workers: 1}, nil, slowRadio("lone", "m50"))
+	s.loseFibre()
+	s.Run(time.Minute)
+	s.write("lone", "h9")
+	var crossed bool
+	s.watchRadio(func(inward bool, p *relay.Packet) {
+		crossed = crossed || inward && p.From == identity.Name("lone").ID()
+	})
+	s.RunUntil(promised, func() bool { return crossed })
+	s.queueAtGate(60, relay.Packet{Kind: relay.Directory}, 180)
+	if took := s.arrivals([]identity.Name{"h9"}); took[0] > 12*time.Second {
+		t.Errorf("the letter took %v more", took[0])
 	}
 }
