@@ -27,7 +27,7 @@ Three parts of the study were kept: a stub's nodes keep their reach, its landmar
 
 A landmark that a hamlet already had now dies in one flood, of 37,000 to 68,000 adverts, and causes none at the mend. The parts were not measured apart in the final design. The first draft, with no pockets and no retiring, had 1,112 packets on seed 1, and 772 with them.
 
-Each pair is before and after, for the first version that landed, except the last row.
+Each pair is before and after, for the first version that landed, except the last three rows, whose "after" also has half an hour of other changes.
 
 | | Packets a message | p99, ms | Across a radio, since its way was up: p99, s | Late |
 |---|---|---|---|---|
@@ -35,6 +35,8 @@ Each pair is before and after, for the first version that landed, except the las
 | `shapes.py radio`, 1,200 | 136, 120; 127, 115; 129, 113 | 1,723, **1,775**; 1,558, **1,659**; 1,355, **1,487** | 5.5, 5.0; 4.0, **4.7**; 3.4, **4.0** | 0, 0 |
 | `coast.py`, 3,000, starved; p99 with no radio | 223, 207; 251, 247; 240, 216 | 644, 593; 1,216, 1,218; 831, 806 | 16, **21**; 20, **23**; 19, **23** | 0, **4** |
 | `coast.py --nodes 1500 --keep 100`, seeds 3 and 4 | | 509, 513; 498, 505 | 15, 16; 27, **43** | 2, **9** |
+| Plain hurricane of 600 | 129, 126; 144, 142; 125, 123 | 311, 311; 333, 337; 288, 291 | | 0, 0 |
+| The islands, two dice | 251, **269**; 242, **269** | 19,093, 17,991; 23,705, 17,969 | | 56, 31 |
 
 **So mail across a radio has become slower after an outage.** In the one seed that was read, the late letters waited up to 8 s at each crossing of a 3 kbit/s radio. A hamlet's landmark now mostly begins with an empty book and asks across for every name, which may be why. That was not shown.
 
@@ -51,6 +53,7 @@ With real processes, three hamlets of four homes (new, mixed, and all 0.7) lost 
 - **In a chain of 17 small towns on thin bridges,** wardens and landmarks changed again and again, and 1 to 16 letters were late where none had been. Regions and pockets now need 16 landmarks within reach of links of 64 kbit/s.
 - **Retiring a landmark that everyone had heard** left senders with no anchor for 30 s. Only a regional one retires at the mend.
 - **Waiting 40 s for a warden was too long.** In the real run of 40,000, two letters came about that long after their hamlets' cuts, which fits a field that fell short but was not traced. A relay now reports that on the second try.
+- **Mail for a hamlet followed the echo of its home's own field,** even at the warden. In that run two hamlets got nothing for 30 s, while hundreds of such echoes lingered. A test with a planted echo lost its letter too. An address that names a warden now ignores that field outside the stub. That this was the run's cause is inferred.
 
 ## What is left
 

@@ -198,7 +198,7 @@ func (ps *pointers) addWard(id wire.ID) {
 }
 
 // addressIn puts a warden first, since the anchors of before the cut list their members for a while longer.
-// So does a warden after the stub has ended, which is why an asker in doubt may get the others alone.
+// An asker in doubt now and then gets the others alone, in case it is the warden that is wrong.
 func (b *book) addressIn(mentions []mention, doubt bool) (anchors relay.Anchors) {
 	var warden, inner wire.ID
 	others := anchors[:0]
@@ -214,7 +214,7 @@ func (b *book) addressIn(mentions []mention, doubt bool) (anchors relay.Anchors)
 		}
 	}
 	switch {
-	case warden == 0 || doubt && len(others) > 0 && b.random.IntN(2) == 0:
+	case warden == 0 || doubt && len(others) > 0 && b.random.IntN(4) == 0:
 		return anchors
 	case inner != 0:
 		return relay.ByExit(warden, inner)

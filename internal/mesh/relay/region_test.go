@@ -134,6 +134,23 @@ func TestAHamletWhoseFieldFallsShortOfItsWardenIsSoonHeardEverywhere(t *testing.
 	s.exchange("h", "m", 6*time.Second)
 }
 
+// In a large network, what is left of a home's own field lingers around its lost fibre for half a minute.
+func TestMailForAHamletPassesTheEchoOfItsOwnField(t *testing.T) {
+	s := newShore(t, sim.Options{Seed: 1, Workers: 1}, nil)
+	s.loseFibre()
+	s.Run(time.Minute)
+	tamper(s.Network, "m21", func(r *relay.Relay, now time.Duration) {
+		r.Fields.Hold(now, identity.Name("h9").ID(), field.Floor+14*field.Neper)
+	})
+	s.Run(20 * time.Second)
+	tamper(s.Network, s.warden(), func(r *relay.Relay, _ time.Duration) {
+		if r.Fields.Level(identity.Name("h9").ID()) == field.None {
+			t.Fatal("the echo does not reach the warden")
+		}
+	})
+	expectLetter(t, s.Network, farCorner, "h9", 6*time.Second)
+}
+
 // Both places have names of low rank, and join a network that has its landmarks already.
 func TestOnlyALargePlaceOnOneLinkElectsLandmarks(t *testing.T) {
 	long.Test(t)
