@@ -23,7 +23,6 @@ type Tickets interface {
 const (
 	redeemPath = "/v1/redeem"
 	leastClaim = 16
-	maxHeld    = 1 << 10
 )
 
 var errSpent = refusal(http.StatusUnauthorized, "link_used", "this link has been used, and works only once")
@@ -87,10 +86,8 @@ func (s *server) redeem(r *http.Request) (any, error) {
 	if !ok || len(claim) < leastClaim {
 		return nil, badRequest("send a link's ticket in place of the token, and a random Idempotency-Key of at least %d characters", leastClaim)
 	}
-	if held, err := readBody(r, maxHeld, tooLarge(maxHeld)); err != nil {
-		return nil, err
-	} else if len(held) > 0 {
-		return s.recognize(ticket, held)
+	if held := r.Header.Get("Held-Token"); held != "" {
+		return s.recognize(ticket, []byte(held))
 	}
 	allowed, err := s.backend.Spend(r.Context(), ticket, claim)
 	if spent, _ := s.backend.Spent(ticket); spent { // even if that could not be stored
@@ -107,7 +104,7 @@ func (s *server) recognize(ticket access.Ticket, held []byte) (any, error) {
 	if spent, err := s.backend.Spent(ticket); err != nil {
 		return nil, err
 	} else if !spent || subtle.ConstantTimeCompare(held, []byte(ticket.Token)) != 1 {
-		return nil, badRequest("this is no used link of the token in the body")
+		return nil, badRequest("this is no used link of the token in Held-Token")
 	}
 	return map[string]string{"token": ticket.Token}, nil
 }

@@ -83,6 +83,9 @@ test("a name that has had mail is not called mistyped after a restart", async ()
   await see(page, ".bubble", "Are you there?", "keeps trying");
   await kill("clinic");
   await start("clinic");
+  const owner = await fresh();
+  await goTo(owner, "This node");
+  await see(owner, "#outbox", /It has waited for (under a minute|(about|at least) \d+ second)/);
   while ((await ask("clinic", "GET", "outbox")).messages?.[0]?.waiting_for !== "name") await moment();
   await page.reload();
   await moment();
@@ -90,9 +93,6 @@ test("a name that has had mail is not called mistyped after a restart", async ()
   const bubble = page.locator(".bubble", { hasText: "Are you there?" });
   assert.match(await bubble.innerText(), /There is no answer from home/);
   assert.equal(await bubble.getByRole("button", { name: "Change the name" }).count(), 0);
-  await goTo(await fresh(), "This node");
-  await page.goto(new URL("#/node", page.url()).href);
-  await see(page, "#outbox", /It has waited for (under a minute|(about|at least) \d+ second)/);
 });
 
 test("a stopped alert counts its names under the word that lists them", async () => {

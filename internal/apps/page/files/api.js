@@ -151,9 +151,9 @@ async function redeem(ticket) {
  * @param {string} link
  */
 export async function isOwnUsedLink(link) {
-  const [ticket, body] = [tokenIn(link), localStorage.getItem("token") ?? ""];
-  const headers = { Authorization: `Bearer ${ticket}`, "Idempotency-Key": "nothing is traded" };
-  return isTicket(ticket) && body !== "" && call("POST", "redeem", { headers, body }).then(Boolean, () => false);
+  const [ticket, held] = [tokenIn(link), localStorage.getItem("token") ?? ""];
+  const headers = { Authorization: `Bearer ${ticket}`, "Idempotency-Key": "nothing is traded", "Held-Token": held };
+  return isTicket(ticket) && held !== "" && call("POST", "redeem", { headers }).then(Boolean, () => false);
 }
 
 /**
