@@ -33,7 +33,7 @@ My first design wrote them to the segment's page cache at once. That costs a rea
 
 ## Results
 
-All changes together, with [the notes' ends](commits-that-ride.md). Simulated as above, on three seeds:
+All changes together, with [the notes' ends](commits-that-ride.md), which were later taken back. Simulated as above, on three seeds:
 
 | | Median, s | p99, s | Syncs a message | Violations |
 |---|---|---|---|---|

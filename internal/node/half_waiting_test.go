@@ -106,25 +106,3 @@ func TestNewMailPassesNoLetterThatHadNoNoteYet(t *testing.T) {
 	knownissue.Expect(t, "A half-open node's new mail can stop an older message of which its friends in reach had no note")
 	withEachFriendLeft(t, func(w *towns, _ identity.Name) { w.write(0, "m1") }, "m1", "new")
 }
-
-func TestTheEndOfANotedLetterThatIsDeliveredCostsNoWrite(t *testing.T) {
-	w := twoTowns(t, 1, 5, 10_000)
-	w.become(resumption, "delivered", w.write(0, "m0")...)
-	w.Run(5 * time.Second)
-	w.SetDiskHung("clinic", true)
-	ids := w.write(0, "m1")
-	w.Run(3 * time.Second)
-	writes := func() (sum int) {
-		for _, name := range []identity.Name{"home", "h1", "h2", "h3", "h4", "h5"} {
-			sum += w.Writes(name)
-		}
-		return sum
-	}
-	before := writes()
-	w.SetDiskHung("clinic", false)
-	w.become(resumption, "delivered", ids...)
-	// The outcome goes to three disks, and home notes that it is safe.
-	if w.Run(5 * time.Second); writes()-before != 4 {
-		t.Errorf("it took %d writes", writes()-before)
-	}
-}

@@ -71,7 +71,7 @@ func (s *settlement) finish(now time.Duration, m *message, verdict letter.Verdic
 		m.to.deal()
 		m.to.track.mayHaveArrived(m.number)
 	}
-	o.herald.end(now, m, verdict)
+	o.herald.end(now, m)
 	o.dropBody(m)
 	o.unlink(now, m)
 	m.verdict = verdict

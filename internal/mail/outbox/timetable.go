@@ -66,7 +66,7 @@ func (t *timetable) lapse(now time.Duration, m *message) {
 	if m.pending() && t.log.Clock(now) < m.due {
 		o.carrier.Outdated(now, m)
 	}
-	o.herald.end(now, m, 0)
+	o.herald.end(now, m)
 	t.deadlines.Set(m, wire.Never)
 	m.lapse = newEvent(t.log.AppendEnd(now, encodeNote(t.lapseKind(m), m.number), m.home))
 	t.log.Ended(t.log.Key(m.number))

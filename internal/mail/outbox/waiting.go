@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/mail/letter"
 	"harborline.example/voltmesh/internal/mail/maillog"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
-	"harborline.example/voltmesh/internal/mail/maillog/copies"
 	"harborline.example/voltmesh/internal/wire"
 )
 
@@ -36,9 +34,6 @@ type herald struct {
 	news    []news // in the order in which it came
 	hurried bool
 	restsTo time.Duration
-
-	delivered        []news // see tellDelivered
-	deliveredRestsTo time.Duration
 }
 
 // news is that a letter is pending, or that it has ended since its note.
@@ -56,15 +51,11 @@ func (h *herald) add(n news) {
 	}
 }
 
-// end takes a letter that settles, or lapses with no verdict. Its note would hold up new mail until its deadline, even if it has arrived, since
+// end takes a letter that lapses or settles. Its note would hold up new mail until its deadline, even if it has arrived, since
 // its destination may lose the last that shows that.
-func (h *herald) end(now time.Duration, m *message, verdict letter.Verdict) {
-	switch end := (news{of: m, since: now, ended: true}); {
-	case !m.heralded || h.log.Clock(now) >= m.due:
-	case verdict == letter.Taken:
-		h.delivered = append(h.delivered, end)
-	default:
-		h.add(end)
+func (h *herald) end(now time.Duration, m *message) {
+	if m.heralded && h.log.Clock(now) < m.due {
+		h.add(news{of: m, since: now, ended: true})
 	}
 	m.heralded = false
 }
@@ -77,26 +68,6 @@ func (h *herald) enter(now time.Duration, m *message) {
 
 // advance returns when it is next needed.
 func (h *herald) advance(now time.Duration) (next time.Duration) {
-	return min(h.tellNews(now), h.tellDelivered(now))
-}
-
-// tellDelivered writes the ends of delivered letters, so that they cost no disk a commit of their own. They are in no hurry,
-// since a half-open outbox learns the same from the destination, unless that has lost it too.
-func (h *herald) tellDelivered(now time.Duration) (next time.Duration) {
-	if len(h.delivered) == 0 {
-		return wire.Never
-	}
-	if next = max(h.restsTo, h.deliveredRestsTo); !h.log.Rides(now) {
-		next = max(next, h.delivered[0].since+noteAfter)
-	}
-	if now < next {
-		return next
-	}
-	h.delivered, h.deliveredRestsTo = h.write(now, h.delivered, copies.Riding), now+noteAfter
-	return h.tellDelivered(now)
-}
-
-func (h *herald) tellNews(now time.Duration) (next time.Duration) {
 	for len(h.news) > 0 && h.news[0].stale() {
 		h.news[0], h.news = news{}, h.news[1:]
 	}
@@ -114,29 +85,25 @@ func (h *herald) tellNews(now time.Duration) (next time.Duration) {
 	if now < next {
 		return next
 	}
-	rest := h.write(now, append(h.delivered, h.news...), copies.AtOnce)
-	if h.news, h.delivered, h.hurried, h.restsTo = rest, nil, false, now+wait; len(rest) > 0 {
+	var rest []news
+	if h.log.Room(maillog.Ordinary, 0) {
+		var notes [][]byte
+		notes, rest = h.round()
+		h.log.AppendForAll(now, notes)
+	}
+	if h.news, h.hurried, h.restsTo = rest, false, now+wait; len(rest) > 0 {
 		return h.restsTo
 	}
 	return wire.Never
 }
 
-// write makes a round of notes, and returns the ends that must wait for the next.
-func (h *herald) write(now time.Duration, all []news, haste copies.Haste) (rest []news) {
-	if h.log.Room(maillog.Ordinary, 0) {
-		var notes [][]byte
-		notes, rest = h.round(all)
-		h.log.AppendForAll(now, notes, haste)
-	}
-	return rest
-}
-
-func (h *herald) round(all []news) (notes [][]byte, rest []news) {
+// round also returns the ends that must wait for the next.
+func (h *herald) round() (notes [][]byte, rest []news) {
 	noted := map[identity.Name]int{}
-	for i, n := range slices.Backward(all) {
+	for i, n := range slices.Backward(h.news) {
 		switch m := n.of; {
 		case len(notes) == notesInARound:
-			return notes, slices.DeleteFunc(all[:i+1], func(n news) bool { return !n.ended })
+			return notes, slices.DeleteFunc(h.news[:i+1], func(n news) bool { return !n.ended })
 		case n.ended:
 			notes = append(notes, encodeNote(kindWaiting, m.number))
 		case m.pending() && noted[m.to.name] < notesForAName && h.log.Copier.Overlooked(m.home):

@@ -36,52 +36,28 @@ func (c *Copier) Overlooked(home batch.Home) bool {
 	return bits.OnesCount64(keepers|told) > max(copies, bits.OnesCount64(keepers))
 }
 
-// A Haste says when onlookers get a batch.
-type Haste bool
-
-// A batch that rides goes with the next thing that its friend has to sync, which is a mark at the latest.
-const AtOnce, Riding Haste = true, false
-
-type batchForAll struct {
-	*batch.Batch
-	haste Haste
-}
-
 // GiveToAll takes a batch that is not yet synced.
-func (c *Copier) GiveToAll(b *batch.Batch, haste Haste) {
+func (c *Copier) GiveToAll(b *batch.Batch) {
 	if len(c.forAll) == mostForAll {
 		c.forAll = slices.Delete(c.forAll, 0, 1)
 	}
-	c.forAll = append(c.forAll, batchForAll{b, haste})
-	if old := len(c.forAll) - 1 - mostForAll/2; old >= 0 { // it will soon give way
-		c.forAll[old].haste = AtOnce
-	}
+	c.forAll = append(c.forAll, b)
 }
 
-// handOutToAll comes after the other requests of a plan.
 func (c *Copier) handOutToAll(now time.Duration, ready uint64) {
 	if len(c.forAll) == 0 {
 		return
 	}
 	all := c.roster.those(func(*friend) bool { return true })
-	c.forAll = slices.DeleteFunc(c.forAll, func(b batchForAll) bool { return all&^b.Holders == 0 || !c.row.Floor.Less(b.Key()) })
-	c.handOutWith(now, AtOnce, ready)
-	var syncing uint64
-	for _, r := range c.out {
-		syncing |= r.to.bit
-	}
-	c.handOutWith(now, Riding, ready&syncing)
-}
-
-func (c *Copier) handOutWith(now time.Duration, haste Haste, ready uint64) {
+	c.forAll = slices.DeleteFunc(c.forAll, func(b *batch.Batch) bool { return all&^b.Holders == 0 || !c.row.Floor.Less(b.Key()) })
 	for _, b := range c.forAll {
 		lacking := ready &^ b.Holders &^ b.Sent
-		if b.haste != haste || lacking == 0 || b.Holders|b.Sent == 0 { // its first copy goes in the log's order
+		if lacking == 0 || b.Holders|b.Sent == 0 { // its first copy goes in the log's order
 			continue
 		}
 		for _, f := range c.roster.friends {
 			if lacking&f.bit != 0 && f.canLookOn() && f.hasRoom(batch.Largest) && f.unstored < window {
-				c.ask(now, f, &request{batch: b.Batch})
+				c.ask(now, f, &request{batch: b})
 			}
 		}
 	}
