@@ -19,7 +19,7 @@ Each slow pair was traced through its sender's look-ups and timers, its destinat
 | Up to 13 s for a turn | [The turns' clock](near-the-floor.md#turns-by-the-clock-of-the-processors) ran in real time from 8 ms of lag, which any crowded core has at a heal. | From 240 ms. Under 24 ms the turns take 2 s. |
 | Fresh mail, behind the backlog | Thousands of questions shared the signals' lane at the cut, and bodies under 30 s old that of fresh mail. | A queue that has waited out an outage uses the backlog's lane for both, and does not hedge, until a client writes to that name. |
 | 2 s more for an address | An agent held a listed name for a turn, and then for its next poll, which lag put off. | It asks at once, and polls each second. |
-| 3 to 4 s for a restarted node's hello | It greeted its old anchors only with no lag. | It always does. |
+| 3 to 4 s for a restarted node's hello | It greeted its old anchors only with no lag. | It does under lag too, once three landmarks are in reach. |
 | 5 s for a page, among 8,000 | What was written beyond the cut came by one packet a round trip, with 0.4 s between news. That grows with the coast. | For 10 s after a large heal, the window is at least 8 and the gap 50 ms. An absent name gets one try at its old address after 3 s. |
 | 4 s for new anchors | An asker in doubt waits for a new line, and a page that returns has none. | It is told of that page. |
 | 4 s after a lost question | The outage's back-off was ended only if the name was listed as the route returned. | Also when the mail leaves. |
@@ -57,6 +57,9 @@ The slower of seed 2's two pairs took 16 s. It was not traced, and later runs of
 | Quick books, the one try and telling askers | The heal's slowest pair takes 4.5, 4.4 and 4.6 s without them, against 3.6, 4.2 and 4.0. At the power's return 4, 1 and 1 pairs take over 5 s, against 2, 5 and 1. Among 8,000 nodes that pair takes 7.4 s against 3.9, and 13 against 7 are over 5 s at the power's return. But that run had 1 late letter across a radio, against 5; those were not traced. |
 | Greeting under lag | None at this size, beside the rest. Among 8,000, with the agents' change and the back-off's, it took the restart's pairs over 5 s from 48 to 16. |
 | No hedges | Within the noise: 133 slow letters on the full cut. |
+
+Greeting under lag first held for any network that was not known to be small. That made search seed 85000050, two nodes on 2.4 kbit/s, late with 29 of 40 dice, against none. It now needs three landmarks, and none of 40 is late. The gain among 8,000 was not measured again.
+The hello itself cost little, but it shifted the traffic that followed. A question then timed out just after its letter's copy had crossed, with the answer still on the way. That cost a look-up, a certificate and a round trip of one datagram. Such a timeout can still happen.
 
 The shorter patience after a notice shows only in single traces. In the test of a fibre that returns, 40 of 40 letters arrive within 5 s, against 9 or 10.
 
