@@ -185,3 +185,15 @@ func TestFieldsEndRightThoughLandmarksRetireReturnAndAreCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestALandmarksOwnOfferNeedsNoEpochOverALongerLink(t *testing.T) {
+	for offer, taken := range map[Level]bool{Top: true, Top - Neper: false} {
+		table := star(2)
+		tell(table, 0, 0, advert{id: landmark, level: offer})
+		table.Disconnect(0, 0)
+		table.Connect(0, 0, NewCable(40*delayPerNeper, 1<<20), true)
+		if tell(table, 0, 0, advert{id: landmark, level: offer}); (table.Level(landmark) != None) != taken {
+			t.Errorf("an offer of %d gives the level %d", offer, table.Level(landmark))
+		}
+	}
+}

@@ -36,6 +36,12 @@ func (w *row) allowance() Level {
 	return 16 * Neper // the echoes are gone, so this is a front, over links that may have measured longer
 }
 
+// hearsSink reports whether a friend is the landmark itself. Its offer is no echo, however much longer their link has become.
+func (t *Table) hearsSink(r uint16) bool {
+	w := &t.rows[r]
+	return w.id.Landmark() && w.best != givenUp && t.highest(r) == Top
+}
+
 // A request is an open wish for a newer epoch, this node's own or its friends'.
 type request struct {
 	row     uint16
