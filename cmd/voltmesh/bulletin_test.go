@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -62,8 +63,8 @@ func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
 	office.kill()
 	home.start()
 	home.expectBulletins("leave the shore", "boil\x1b water")
-	if shown := home.do("bulletins"); !strings.HasPrefix(shown, first) || !strings.Contains(shown, " 47 h ") ||
-		!strings.HasSuffix(shown, ` min left) office: boil\x1b water`) {
+	last := regexp.MustCompile(`47 h \d+ min left\) office: boil\\x1b water$`)
+	if shown := home.do("bulletins"); !strings.HasPrefix(shown, first) || !last.MatchString(shown) {
 		t.Error(shown)
 	}
 

@@ -283,6 +283,10 @@ func TestALetterThatTheOutboxGivesToItsRoleGoesToNoDismissedMemberAfterACrash(t 
 		net.SetDiskHung("home", false)
 		toEach(net.Start, "home", "first", "second")
 		net.Run(time.Minute)
+		first, second := len(net.Inbox("first")), len(net.Inbox("second"))
+		if end := stateAtHome(net, answer.ID); len(waits) > 0 && (first+second != 1 || (end.ServedBy == "first") != (first == 1)) {
+			t.Errorf("the disk hung after %s: the members have %d and %d letters, and the sender says %+v", hangsAfter, first, second, end)
+		}
 		if slices.Contains(waits, mail.ForCopies) {
 			undecided++
 		} else if len(waits) > 0 && state.ServedBy == "" && len(net.Inbox("first")) > 0 {

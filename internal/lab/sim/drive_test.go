@@ -12,7 +12,8 @@ import (
 )
 
 // endsOf gives a disk writes to those logs at one moment, and returns after how many syncs each has ended.
-func endsOf(s *station, logs ...string) (ends []int) {
+// Before that, the own log's write reports its first sync.
+func endsOf(s *station, logs ...string) (ends []int, first int) {
 	began, sync := s.shard.now, s.net.options.Disks.Sync
 	for _, log := range logs {
 		s.beginSyncs(log, disk.Write{Append: [][]byte{{1}}})
@@ -21,26 +22,31 @@ func endsOf(s *station, logs ...string) (ends []int) {
 		e := s.shard.agenda.pop()
 		if s.shard.now = e.at; e.event.kind == diskMoves {
 			e.event.act()
-		} else if !e.event.first {
-			ends = append(ends, int((e.at-began+sync/2)/sync))
+		} else if syncs := int((e.at - began + sync/2) / sync); e.event.first {
+			first = syncs
+		} else {
+			ends = append(ends, syncs)
 		}
 	}
-	return ends
+	return ends, first
 }
 
 // The store's TestAllThatWaitsForASlowDiskSharesItsSyncs has the same writes.
 func TestADiskMakesOneSyncAtATimeAndSharesThemAsTheStoreDoes(t *testing.T) {
 	s := &station{shard: &shard{now: time.Second}, net: &Network{options: Options{Disks: Disks{Sync: 20 * time.Millisecond}}}}
 	logs := []string{disk.Own, "a", "b", "c", "d"}
-	if ends := endsOf(s, logs...); !slices.Equal(ends, []int{6, 7, 7, 7, 7}) {
+	if ends, _ := endsOf(s, logs...); !slices.Equal(ends, []int{6, 7, 7, 7, 7}) {
 		t.Error("writes that begin their segments ended after", ends)
 	}
-	if ends := endsOf(s, "a"); ends[0] != 2 {
+	if ends, _ := endsOf(s, "a"); ends[0] != 2 {
 		t.Error("a lone write ended after", ends)
 	}
 	endsOf(s, "a", "b") // begins the shared file
-	if ends := endsOf(s, logs...); !slices.Equal(ends, []int{3, 3, 5, 5, 5}) {
+	if ends, _ := endsOf(s, logs...); !slices.Equal(ends, []int{3, 3, 5, 5, 5}) {
 		t.Error("writes that came together ended after", ends)
+	}
+	if _, first := endsOf(s, "a", "b", disk.Own); first != 3 {
+		t.Error("the own log's records, behind those of two friends, were synced after", first)
 	}
 	s.net.options.Disks = Disks{}
 	if _, first := s.writeEnds(); first != s.shard.now+syncTime {
