@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
@@ -73,4 +75,22 @@ func backlogIsOnTime(t *testing.T, seed uint64) bool {
 	net.Change("a", "b", func(c *radio.Conditions) { c.Loss = 0.9 })
 	net.Run(backlogLimit)
 	return len(net.Inbox("to")) == letters
+}
+
+func TestAColdStartOnSharedProcessorsSettlesInThirtySeconds(t *testing.T) {
+	knownissue.Expect(t, "A large network takes about a minute from a cold start")
+	const side, spread = 32, 15 * time.Second
+	net, err := sim.New(grid(side), sim.Options{Seed: 1, Workers: 1, PerCore: 40})
+	if err != nil {
+		t.Fatal(err)
+	}
+	toEach(net.Pause, net.Names()...)
+	for i := range side * side {
+		net.Resume(nth(i))
+		net.Run(spread / (side * side))
+	}
+	net.Run(30*time.Second - spread)
+	if late := slices.DeleteFunc(slices.Clone(net.Names()), func(name identity.Name) bool { return net.Node(name).Status().Settled }); len(late) > 0 {
+		t.Errorf("%d nodes have not settled", len(late))
+	}
 }

@@ -16,4 +16,4 @@ In several the other inode was that of a removed file. So its blocks had gone to
 
 **Not tried.** Truncating and syncing a file before its removal should end that kind, for a sync more each time. It would not help where an extent block and its inode are written apart. The shared file is one more file that is removed, so it may make this more frequent.
 
-There is no test yet, as about one round in nine shows it. The manual now asks for a journal.
+**Test.** The script `ext4_with_no_journal_loses_synced_mail` is an expected failure. About one round in nine shows the bug, so a run can pass by chance, which CI only reports. The manual now asks for a journal.
