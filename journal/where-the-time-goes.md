@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+These runs led up to version 0.7. [The newest table](the-hurricane-at-0.8.md) is of 0.8.
+
 ## The question
 
 In a hurricane of 40,000 real processes, with hamlets on slow radios and drowned clinics, how far is each phase from its limit, and what do the machines and the slowest letters wait for?
