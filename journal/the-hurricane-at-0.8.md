@@ -25,7 +25,7 @@ Three such machines first try the commands, one of them with a capped disk, whic
 **A mistake:** one machine's files from the old version's run were too large to fetch, and the machines were given back before that was seen. So the first two columns both leave out that machine's 358 nodes as ends. With them, 82d28603 had 58 violations and not 49.
 
 The first run showed false stubs on the mainland, and hamlets that got no mail for half a minute ([regional-fields.md](regional-fields.md)). They had shown at no smaller size. So the question of the repeat was whether any letter is still late with those faults mended. It took 140 core-hours.
-**The repeat had other machines, with newer processors.** Its calm p99 is about 5% lower, so the last column is not the code's gain alone.
+**The repeat had other machines, with newer processors.** Its calm p99 is 3 to 5% lower, so the last column is not the code's gain alone.
 
 | | Limit | Target | bf5794b4 | 82d28603, same machines | 46cc9aca, other machines |
 |---|---|---|---|---|---|
@@ -43,7 +43,7 @@ The first run showed false stubs on the mainland, and hamlets that got no mail f
 | A node's processor time, ms a second | | | 6.4 | 5.5 | 4.3 |
 | Machines that were not sound | | | 3 | 2 | 8 |
 
-**Every target is missed.** No run lost, doubled, reordered or misdelivered a letter, or gave a late outcome. These hosts were kinder than [the earlier ones](where-the-time-goes.md), of which a quarter were not sound. So much of the fall from 1,342 violations to 470 is theirs, and none is the code's.
+**Every target is missed.** No run lost, doubled, reordered or misdelivered a letter, or gave a late outcome. These hosts were kinder than [the earlier ones](where-the-time-goes.md), of which a quarter were not sound. So the old version's 470 violations, against 1,342 then, show the luck of hosts and seeds.
 The p99 since a way was up counts only letters that arrived. The limits are those of the earlier scenario, which has another seed.
 
 ## Where the time goes
@@ -74,8 +74,8 @@ These are the 475,473 letters with no radio, without the two machines whose own 
 
 - **Late letters.** The five that the report shows all have an end in a hamlet, behind 3, 5 or 10 kbit/s. They were not traced. The promise is still broken at this size, so it stays a known issue.
 - **p99, and both recoveries.** Half of the slow letters meet the heal or a start. In those 10 s, threads queue for a core 10 times as long as they run, against about once in the calm, while the cores are on average 45% idle. So the work comes in bursts, on some machines at a time.
-  The heal's and the restart's adverts are [as many as before](dying-floods.md), and [quicker resumes](quick-resumes.md) put their mail into the same seconds. A node's profile is [still flat](cost-of-a-wake-up.md): in a real hurricane of 200 at 8e5b627e, no function of its own took 1%.
+  The heal's and the restart's adverts are [as many as before](dying-floods.md), and [quicker resumes](quick-resumes.md) put their mail into the same seconds. A node's profile is [still flat](cost-of-a-wake-up.md): in a real hurricane of 200 at 8e5b627e, no function of its own took 2%.
 - **A clinic on a lost disk** waits about 9 s for its drowned friends before it opens by half. In a simulated `flood` of 1,000, the slowest letters were of this kind too.
 - **The cold start** waits for [elections among machines that are still starting](cold-start.md). Nine machines in ten are within a second of the target.
 - **Radios.** In the simulator, the bodies and certificates that wait for [the fullest hamlet](a-radio-after-an-outage.md) need 18 s at 3 kbit/s. Its control has five parts of 0.5 to 1.1%.
-- **Commits.** Five records on three disks and one note make 16, and the other notes the rest. Letting their ends ride saved about half a commit, but [kept idle links loud](one-commit-for-all.md), and was undone. Shared syncs do not show in this count.
+- **Commits.** Five records on three disks and one note make 16, and the other notes the rest. Letting their ends ride saved about half a commit, but [kept idle links loud](commits-that-ride.md), and was undone. Shared syncs do not show in this count.
