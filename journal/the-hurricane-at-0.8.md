@@ -70,6 +70,22 @@ These are the 475,473 letters with no radio, without the two machines whose own 
 | As the fibres failed, the coast split or the power returned | 90,284 | 578 | |
 | All others | 315,437 | 1,454 | 172; 839 |
 
+## What it costs in small networks
+
+Real processes on one machine of 32 cores, in turn. No run had a violation. The new version's third run had an overloaded host, and the lab's relay was late with 18 to 39% of its packets.
+The changes were timed together here. Their own journal files have each one's part, mostly from the simulator.
+
+| | bf5794b4 | 350f73fe |
+|---|---|---|
+| Storm of 1,000 (seed 82011, 60 s): p99, ms | 434, 445, 445 | 419, 450, 778 |
+| A node's ms a second | 3.1, 2.9, 3.1 | 2.8, 2.9, 6.3 |
+| `shapes.py radio` on 1,200 (seed 82012, 100 s): p99, ms | 1,766, 1,781, 1,767 | **2,142, 2,066, 2,319** |
+| Across a radio: p50, s | 1.7, 1.7, 1.7 | 2.0, 1.9, 2.2 |
+| The same after its first minute: p99, s | 3.7, 4.0, 4.1 | **7.5, 7.4, 4.3** |
+| Control on a radio then, % | 14.9, 11.3, 10.6 | 1.8, 2.5, 3.3 |
+
+**The radio coast was not to get worse, and it did,** by about a fifth at p99. That is not traced. One guess is that a hamlet's landmark now starts with an empty book, so that more first letters ask across the radio. The changes stay, as the large hurricane has a tenth of the late letters with them.
+
 ## What stands in the way
 
 - **Late letters.** The five that the report shows all have an end in a hamlet, behind 3, 5 or 10 kbit/s. They were not traced. The promise is still broken at this size, so it stays a known issue.
