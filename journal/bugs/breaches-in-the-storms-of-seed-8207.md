@@ -1,14 +1,16 @@
 # Breaches in the storms of seed 8207
 
-**Open, and not traced.** `storm_suite_rig.py --seed 8207` found them at cf176a1b. Seven of its ten towns held, with 38,676 messages. The other three were played once more on that commit, and once on 8e5b627e, from before the work on speed.
+**Open, and mostly not traced.** `storm_suite_rig.py --seed 8207` found them at cf176a1b. Seven of its ten towns held, with 38,676 messages. The other three were played once more on that commit, and once on 8e5b627e, from before the work on speed.
 
 | Town | How it showed | First run | Again | 8e5b627e |
 |---|---|---|---|---|
 | `drown-and-more` | A letter for a person, offered within seconds of her node's drowning, expired long before its deadline. | 3 | 3 | 6 |
 | The same | A letter for nobody at that node expired without `no_such_person`. | 1 | 2 | 0 |
-| The same | A person's conversations lacked a letter that she had sent. | 0 | 1 | 0 |
+| The same | A person's conversations lacked a sent letter's outcome. | 0 | 1 | 0 |
 | `floods` | A letter to a flooded node ended as `unknown`, with no excuse that the checker knows. Both examples had failed by then. | 9 | 0 | 15 |
 | The same | A letter was said to wait for room where there was room. | 1 | 0 | 0 |
 | `wipes` | The rig failed as it removed a node's folder, so that run has no verdict on the product. | | Held | Held |
 
-The first row looks like the known issue of a dormant person's mail, and the fourth like that of a failed message which had just reached a lost disk. Neither was confirmed. The other three have no test of their own. **The missing line may be a loss,** so trace it first.
+The first row looks like the known issue of a dormant person's mail, and the fourth like that of a failed message which had just reached a lost disk. Neither was confirmed. The second and fifth have no test of their own.
+
+The third is the checker's mistake: the letter was listed, and failed 0.3 s after the client's last read of the conversations. The checker is unchanged.
