@@ -147,6 +147,9 @@ func (s *Sender) unwatch(a *alert) {
 	}
 }
 
+// Urgent has its names polled ahead of those of other alerts.
+func (a *roster) Urgent() bool { return a.alert.Urgent }
+
 func (a *roster) Next(from wire.ID) (wire.ID, bool) {
 	for _, p := range a.from(from) {
 		if r, _ := a.at(int(uint16(p))); r.unsent() {

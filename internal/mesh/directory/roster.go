@@ -33,9 +33,16 @@ type Roster interface {
 	Listed(id wire.ID) bool
 }
 
+// An UrgentRoster can ask to go ahead. The newest that does has every other poll, however many rosters there are.
+type UrgentRoster interface {
+	Roster
+	Urgent() bool
+}
+
 // watched is a roster with its rounds of polls.
 type watched struct {
 	Roster
+	urgency        int     // 0, or higher for each newer urgent one
 	wanted         bool    // rounds are to begin afresh
 	miss           float64 // the chance that is left
 	running, first bool
@@ -52,6 +59,8 @@ type watch struct {
 	sent, answered int        // polls
 	pollAt, dueAt  time.Duration
 	rounds         int
+	urgencies      int  // given out so far
+	byTurn         bool // the next poll is for the first roster, and not the most urgent
 
 	follower
 	followAt time.Duration
@@ -61,6 +70,10 @@ func (w *watch) add(now time.Duration, r Roster) {
 	i := slices.IndexFunc(w.rosters, func(x *watched) bool { return x.Roster == r })
 	if i < 0 {
 		i, w.rosters, w.followAt = 0, slices.Insert(w.rosters, 0, &watched{Roster: r}), now
+		if u, ok := r.(UrgentRoster); ok && u.Urgent() {
+			w.urgencies++
+			w.rosters[i].urgency = w.urgencies
+		}
 	}
 	w.rosters[i].wanted, w.dueAt = true, now
 }
@@ -102,7 +115,7 @@ func (w *watch) advance(now time.Duration) {
 		w.follow(now)
 		return
 	}
-	next := w.followAt
+	next, chosen := w.followAt, -1
 	for i, r := range w.rosters {
 		if r.wanted = r.wanted || now >= r.beganAt+pollAgainAfter; w.stubPollDue(now, r) {
 			r.miss = 1
@@ -110,13 +123,18 @@ func (w *watch) advance(now time.Duration) {
 		if !r.wanted && !r.running && r.miss <= missChance {
 			continue
 		}
-		if next = min(next, max(r.dueAt, w.pollAt)); next <= now {
-			w.rosters = append(slices.Delete(w.rosters, i, i+1), r)
-			w.pollRoster(now, r)
-			return
+		at := max(r.dueAt, w.pollAt)
+		if next = min(next, at); at <= now && (chosen < 0 || !w.byTurn && r.urgency > w.rosters[chosen].urgency) {
+			chosen = i
 		}
 	}
-	w.dueAt = next
+	if chosen < 0 {
+		w.dueAt = next
+		return
+	}
+	r := w.rosters[chosen]
+	w.rosters, w.byTurn = append(slices.Delete(w.rosters, chosen, chosen+1), r), !w.byTurn
+	w.pollRoster(now, r)
 }
 
 // follow lists the nodes that need no landmark, and asks for arrivals.

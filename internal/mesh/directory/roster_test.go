@@ -168,3 +168,43 @@ func arriveInACrowd(t *testing.T, crowd wire.ID) {
 		t.Error("it is not listed")
 	}
 }
+
+// A rival is a further roster of a vigil, of so many names from the first on.
+type rival struct {
+	first, size wire.ID
+	urgent      bool
+	polled      wire.ID
+}
+
+func (r *rival) Next(from wire.ID) (wire.ID, bool) {
+	n := max(r.first, (from+rosterStep-1)/rosterStep)
+	return n * rosterStep, n < r.first+r.size
+}
+
+func (r *rival) SetListed(_ time.Duration, _ wire.ID, listed bool) {
+	if !listed {
+		r.polled++
+	}
+}
+func (r *rival) Listed(wire.ID) bool { return false }
+func (r *rival) Urgent() bool        { return r.urgent }
+
+func TestTheNewestUrgentRosterHasEveryOtherPoll(t *testing.T) {
+	// firstRound returns the time that an urgent roster takes, if it comes after so many urgent ones and before as many others.
+	firstRound := func(others wire.ID) (took time.Duration, earliest *rival) {
+		v, rosters := newVigil(1), []*rival{}
+		v.Unwatch(v)
+		for n := range 2*others + 1 {
+			rosters = append(rosters, &rival{first: (n + 1) * 2 * rosterSize, size: rosterSize, urgent: n <= others})
+			v.Watch(0, rosters[n])
+		}
+		for rosters[others].polled < rosterSize {
+			v.run(time.Millisecond)
+		}
+		return v.now, rosters[0]
+	}
+	alone, _ := firstRound(0)
+	if took, earliest := firstRound(4); took > 2*alone+100*time.Millisecond || earliest.polled == 0 {
+		t.Errorf("it took %v alone and %v among others, of which one had %d names polled", alone, took, earliest.polled)
+	}
+}
