@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -123,6 +124,28 @@ func (f file) Truncate(size int64) error {
 
 func (f file) Sync() error {
 	return f.files.step("sync", f.Name(), func() error { return syncData(f.File) })
+}
+
+// syncWithName closes a new file. Either sync may reach the disk first in any case, and side by side they share its flush.
+func (f file) syncWithName() error {
+	data := make(chan error, 1)
+	err := f.files.step("sync", f.Name(), func() error {
+		go func() {
+			err := syncData(f.File)
+			f.Close() // the folder may need its descriptor
+			data <- err
+		}()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(f.Name())
+	named := f.files.syncDir(dir)
+	if err = <-data; err == nil && outOfDescriptors(named) {
+		named = f.files.syncDir(dir)
+	}
+	return cmp.Or(err, named)
 }
 
 func (f files) syncDir(dir string) error {

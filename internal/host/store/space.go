@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -331,9 +332,16 @@ func (s *space) regain() {
 	}
 	held := holds(path) / s.block * s.block
 	if lack := s.reserve - s.stock.bytes.Load() - held; lack < 0 {
-		s.lend(-lack)
+		s.shed(path, held, -lack)
 	} else if more := min(lack, s.available()); more > 0 {
 		s.capped.Store(full(s.files.grow(path, held, held+more))) // Btrfs, too, shows room that it does not give
+	}
+}
+
+// shed gives up what the reserve has too much. With ample room nothing waits for those blocks, so that needs no sync.
+func (s *space) shed(path string, held, excess int64) {
+	if excess > held || s.withheld > 0 || s.available() < s.reserve || os.Truncate(path, held-excess) != nil {
+		s.lend(excess)
 	}
 }
 

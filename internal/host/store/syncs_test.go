@@ -41,3 +41,20 @@ func TestTheSimulatorChargesForTheSyncsThatTheStoreMakes(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrowingLogSyncsNoReserve(t *testing.T) {
+	var syncs atomic.Int64
+	r := (&rig{t: t, node: newNode(t), before: func(step, path string) error {
+		if step == "sync" && strings.HasSuffix(path, reserveFile) {
+			syncs.Add(1)
+		}
+		return nil
+	}}).reopen()
+	for range 16 {
+		r.add(disk.Own, make([]byte, 60_000))
+		r.space.tidying.Wait()
+	}
+	if syncs.Load() > 0 {
+		t.Errorf("the reserve had %d syncs", syncs.Load())
+	}
+}
