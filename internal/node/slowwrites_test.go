@@ -94,3 +94,18 @@ func TestAFailureIsShownOnTimeOnASlowDisk(t *testing.T) {
 		t.Error("it was shown after", late)
 	}
 }
+
+func TestACatchUpGivesASlowDiskNoWriteForItsFirstPhotoAlone(t *testing.T) {
+	t.Parallel()
+	const photos, inAWrite, besides = 240, 16, 10
+	w := twoTowns(t, 1, 2, 100_000)
+	for range photos {
+		w.become(resumption, "delivered", w.accept(labelled("clinic", "photo", 60_000)).ID)
+	}
+	w.SetDiskDelay("clinic", 2*time.Second)
+	w.restart("clinic", w.Wipe)
+	before := w.Writes("clinic")
+	if w.within(2*time.Minute, "the catch-up", func() bool { return w.Node("clinic").Status().Mail.CaughtUp }); w.Writes("clinic")-before > photos/inAWrite+besides {
+		t.Errorf("%d photos took %d writes", photos, w.Writes("clinic")-before)
+	}
+}
