@@ -29,3 +29,16 @@ func TestAStartTakesLittleMemoryForEachBatch(t *testing.T) {
 		t.Errorf("each of %d batches took %d bytes, and keeps %d", len(l.row.Batches), all, kept)
 	}
 }
+
+// A router near its limit would collect its garbage for each.
+func TestATrimsDropCopiesNoIndex(t *testing.T) {
+	memory := &disk.Memory{}
+	l := newLog(memory)
+	for range 100 {
+		l.AppendLazily(0, []byte{FirstKind})
+		l.disk.Filling = nil
+	}
+	if allocations := testing.AllocsPerRun(3, l.trimmer.drop); allocations > 0 {
+		t.Errorf("it takes %.0f allocations", allocations)
+	}
+}

@@ -41,7 +41,7 @@ func (t *trimmer) Blank(record maillog.Record) (maillog.Text, []byte) {
 		return maillog.NoText, nil
 	case i < 0:
 		return maillog.LiveText, nil
-	case !t.log.Copier.Copied(o.ledger.finals.Shared(i).home):
+	case !t.log.Copier.Copied(o.ledger.home(i)):
 		return maillog.DyingText, nil
 	case slices.Contains(purgedVerdicts[:], o.ledger.finals.Shared(i).verdict):
 		return maillog.DeadText, l.encodeSettled(o.ledger.finals.Shared(i).verdict)

@@ -164,7 +164,7 @@ func (s *settlement) recallDeliveries(now time.Duration, all []*message) {
 	s.log.Copier.WatchOutcomes(func(number mark.Mark) bool {
 		f := &o.ledger.finals
 		// A forgotten outcome came before the first that is left, and batches are copied in order.
-		return f.Len() == 0 || s.log.Copier.Copied(f.Shared(max(0, f.of(number))).home)
+		return f.Len() == 0 || s.log.Copier.Copied(s.o.ledger.home(max(0, f.of(number))))
 	})
 }
 

@@ -23,7 +23,7 @@ func (t *trimmer) End(record maillog.Record, enough func(maillog.Home) bool) (en
 		return end, false
 	}
 	i := t.o.ledger.finals.of(record.Mark)
-	if i < 0 || enough(t.o.ledger.finals.Shared(i).home) {
+	if i < 0 || enough(t.o.ledger.home(i)) {
 		return end, false
 	}
 	m := t.o.ledger.letter(i)
