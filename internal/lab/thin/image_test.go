@@ -2,6 +2,7 @@ package thin
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,19 +14,23 @@ import (
 )
 
 func TestFriendsOnASharedChannelExposeAnImageOfThreeMinutesAgo(t *testing.T) {
-	expectNoRepeatAfterAnImage(t, 3*time.Minute, 0, nil)
+	expectNoRepeatAfterAnImage(t, 3*time.Minute, 0, 0, nil)
 }
 
 func TestOneFriendOnASharedChannelExposesAnImage(t *testing.T) {
-	expectNoRepeatAfterAnImage(t, 3*time.Minute, 4, nil)
+	expectNoRepeatAfterAnImage(t, 3*time.Minute, 4, 0, nil)
 }
 
 func TestOneFriendOnASharedChannelExposesTheImageOfABusyNode(t *testing.T) {
-	expectNoRepeatAfterAnImage(t, 3*time.Minute, 4, (*village).chat)
+	expectNoRepeatAfterAnImage(t, 3*time.Minute, 4, 0, (*village).chat)
 }
 
 func TestFriendsOnACrowdedChannelExposeTheImageOfABusyNode(t *testing.T) {
-	expectNoRepeatAfterAnImage(t, 90*time.Second, 0, (*village).crowd)
+	expectNoRepeatAfterAnImage(t, 90*time.Second, 0, 0, (*village).crowd)
+}
+
+func TestAFriendThatHasJustRestartedDoesNotHideAnImageOnACrowdedChannel(t *testing.T) {
+	expectNoRepeatAfterAnImage(t, 90*time.Second, 0, 1, (*village).crowd)
 }
 
 // A village is six friends on one channel.
@@ -51,7 +56,9 @@ func newVillage(t *testing.T, seed int) *village {
 func (v *village) friend(i int) identity.Name { return v.Names()[(v.seed+1+i)%villagers] }
 
 func (v *village) write(from, to identity.Name, bytes int) {
-	v.Send(from, mail.Offer{To: to, Body: make([]byte, bytes), Deadline: 24 * time.Hour})
+	if v.Node(from) != nil {
+		v.Send(from, mail.Offer{To: to, Body: make([]byte, bytes), Deadline: 24 * time.Hour})
+	}
 }
 
 // chat has the home write to one friend.
@@ -76,13 +83,17 @@ func (v *village) runBusy(d time.Duration, work func(*village)) {
 
 // expectNoRepeatAfterAnImage has one of six friends read a letter, and puts it back to an image of that age, from before it read.
 // So many others are then off. The work goes on from before the image until the node is off.
-func expectNoRepeatAfterAnImage(t *testing.T, age time.Duration, off int, work func(*village)) {
+// Those that are returning went off before the image, and start with the node, with mail for it.
+func expectNoRepeatAfterAnImage(t *testing.T, age time.Duration, off, returning int, work func(*village)) {
 	t.Parallel()
 	for seed := range 8 {
 		v := newVillage(t, seed)
 		v.IgnoreInbox(v.home, true)
 		v.write(v.friend(0), v.home, 2)
 		v.Run(18 * time.Minute)
+		for i := range returning {
+			v.Kill(v.friend(villagers - 2 - i))
+		}
 		v.runBusy(2*time.Minute, work)
 		v.Snapshot(v.home)
 		v.IgnoreInbox(v.home, false)
@@ -98,6 +109,10 @@ func expectNoRepeatAfterAnImage(t *testing.T, age time.Duration, off int, work f
 		}
 		v.Run(time.Minute)
 		v.Start(v.home)
+		for i := range returning {
+			v.Start(v.friend(villagers - 2 - i))
+			v.write(v.friend(villagers-2-i), v.home, 2)
+		}
 		repeated, exposed := false, false
 		for end := v.Now() + 5*time.Minute; v.Now() < end && !repeated && !exposed; v.Run(250 * time.Millisecond) {
 			v.Do(v.home, func(n *node.Node, now time.Duration) {
@@ -114,14 +129,27 @@ func expectNoRepeatAfterAnImage(t *testing.T, age time.Duration, off int, work f
 
 // timeStart starts the home, and returns when its inbox answers.
 func (v *village) timeStart() time.Duration {
-	began, open := v.Now(), false
-	for v.Start(v.home); !open && v.Now() < began+time.Hour; v.Run(250 * time.Millisecond) {
-		v.Do(v.home, func(n *node.Node, now time.Duration) {
-			_, _, err := n.Inbox(now, "", 1)
-			open = err == nil
-		})
+	began := v.Now()
+	for v.Start(v.home); v.closed() != nil && v.Now() < began+time.Hour; {
+		v.Run(250 * time.Millisecond)
 	}
 	return v.Now() - began
+}
+
+// closed is why the home's inbox gives no answer, or nil.
+func (v *village) closed() (err error) {
+	v.Do(v.home, func(n *node.Node, now time.Duration) { _, _, err = n.Inbox(now, "", 1) })
+	return err
+}
+
+func TestAStartThatWaitsOnAChannelInUseSaysSo(t *testing.T) {
+	v := newVillage(t, 0)
+	v.runBusy(time.Minute, (*village).crowd)
+	v.Kill(v.home)
+	v.Start(v.home)
+	if v.RunUntil(30*time.Second, func() bool { return v.closed() == nil || strings.Contains(v.closed().Error(), "radio channel") }); !mail.Starting(v.closed()) {
+		t.Errorf("the inbox says %v", v.closed())
+	}
 }
 
 func TestAStartOnASharedChannelEndsSoon(t *testing.T) {
@@ -132,7 +160,7 @@ func TestAStartOnASharedChannelEndsSoon(t *testing.T) {
 	}{
 		"among friends that stayed on": {false, false, 40 * time.Second},
 		"after a blackout":             {true, true, 30 * time.Second},
-		"with every friend off":        {true, false, 4 * time.Minute},
+		"with every friend off":        {true, false, 30 * time.Second},
 	} {
 		for seed := range 4 {
 			v := newVillage(t, seed)

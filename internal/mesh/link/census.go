@@ -1,15 +1,19 @@
 package link
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
+
+	"harborline.example/voltmesh/internal/wire"
 )
 
 // A census lists who is heard on a radio channel. Frames name no sender, but a sealed one has the index of its session at the
-// receiver, which stands for one direction of one link.
+// receiver, which stands for one direction of one link. A modem also passes on noise and other people's frames, and a quarter
+// of those look like short packets. So a lone packet counts only if it follows an earlier one of its session.
 type census struct {
 	voices []voice // the latest first
+	hints  []hint  // likewise
+	use    channelUse
 }
 
 type voice struct {
@@ -17,33 +21,85 @@ type voice struct {
 	heardAt time.Duration
 }
 
+// A hint is the front of what may be a session's packet.
+type hint struct {
+	index  uint16
+	number byte
+}
+
+// channelUse is what the node has found on a channel since it began to listen.
+type channelUse uint8
+
+const (
+	unheard   channelUse = iota // no station
+	dialled                     // some, but no session
+	linkingUp                   // the first session that it heard of was a new one, as after a blackout
+	running                     // that one was older
+)
+
 const (
 	mostVoices = 512
+	mostHints  = 64
+	// hintSpan is the most by which the numbers of two packets differ that are heard in a row.
+	hintSpan = 16
 	// longestBeat is the longest time between the pings of an idle link on a shared channel.
 	longestBeat = 30 * time.Minute
 )
 
-func (m *medium) count(now time.Duration, packet []byte) {
-	switch {
+// count also drops the voices of sessions that must have ended, since they have missed their pings.
+func (s *Set) count(now time.Duration, m *medium, packet []byte) {
+	r := wire.NewReader(packet)
+	switch first := r.Byte(); {
 	case isTrain(packet):
-		t, _ := readTrain(packet)
-		for _, p := range t.packets {
-			m.count(now, p)
+		if t, err := readTrain(packet); err == nil {
+			for _, p := range t.packets {
+				m.hearVoice(now, shortIndex(p))
+			}
 		}
 	case isShort(packet):
-		m.hearVoice(now, shortIndex(packet))
-	case len(packet) >= sealedHeader && packet[0]&versionMask == version && IsSealed(packet):
-		m.hearVoice(now, binary.BigEndian.Uint16(packet[1:])&shortIndexMask)
+		m.hearHint(now, hint{shortIndex(packet), packet[2]})
+	case first&versionMask != version:
+	case len(packet) >= sealedHeader && IsSealed(packet):
+		m.hearHint(now, hint{r.Uint16() & shortIndexMask, byte(r.Uint16())})
+	case IsDial(packet) && s.Find(r.ID()) != nil:
+		m.use = max(m.use, dialled)
+	case IsAnswer(packet) && len(packet) >= answerSize && m.use == dialled:
+		m.use = linkingUp
+	}
+	for len(m.voices) > 0 && now-m.voices[len(m.voices)-1].heardAt > 3*m.heartbeat() {
+		m.voices = m.voices[:len(m.voices)-1]
 	}
 }
 
-// hearVoice also drops the voices of sessions that must have ended, since they have missed their pings.
-func (m *medium) hearVoice(now time.Duration, index uint16) {
-	m.forget(index)
-	m.voices = slices.Insert(m.voices[:min(len(m.voices), mostVoices-1)], 0, voice{index, now})
-	for now-m.voices[len(m.voices)-1].heardAt > 3*m.heartbeat() {
-		m.voices = m.voices[:len(m.voices)-1]
+func (c *census) hearHint(now time.Duration, h hint) {
+	follows := func(earlier hint) bool { return earlier.index == h.index && h.number-earlier.number-1 < hintSpan }
+	if slices.ContainsFunc(c.voices, func(v voice) bool { return v.index == h.index }) || slices.ContainsFunc(c.hints, follows) {
+		c.hearVoice(now, h.index)
+	} else {
+		c.hints = slices.Insert(c.hints[:min(len(c.hints), mostHints-1)], 0, h)
 	}
+}
+
+func (c *census) hearVoice(now time.Duration, index uint16) {
+	c.forget(index)
+	c.voices = slices.Insert(c.voices[:min(len(c.voices), mostVoices-1)], 0, voice{index, now})
+	c.noteSession(running)
+}
+
+func (c *census) noteSession(use channelUse) {
+	if c.use < linkingUp {
+		c.use = use
+	}
+}
+
+// ChannelUse says of the link's radio channel whether no station has been heard there since the node started, and whether
+// sessions were running on it by then. Both are false with no radio.
+func (l *Link) ChannelUse() (silent, wasRunning bool) {
+	if l.radio == nil {
+		return false, false
+	}
+	use := l.set.mediumOf(l.radio).use
+	return use == unheard, use == running
 }
 
 func (c *census) forget(index uint16) {

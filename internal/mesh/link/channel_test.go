@@ -52,7 +52,7 @@ func TestALeafsTimersDoNotSleepForMinutesAfterItsMastWasBusy(t *testing.T) {
 	m := e.mediumOf(modem(2400))
 	for now := time.Duration(0); now < busyFor; now += time.Second {
 		frame := make([]byte, 200)
-		frame[0], frame[1] = shortMask, byte(now/time.Second%sessions)
+		frame[0], frame[1], frame[2] = shortMask, byte(now/time.Second%sessions), byte(now/time.Second/sessions)
 		e.overhear(now, m, frame)
 	}
 	if wait := m.wait(busyFor); m.stations() <= sessions || wait < time.Minute || wait > 3*time.Minute {

@@ -10,6 +10,7 @@ import (
 type dialTurns struct {
 	dialAt    time.Duration // no link dials before this
 	dialledAt time.Duration // when one last did, or the node began to listen; 0 before that
+	tried     bool          // one has dialled
 	draw      float64       // the part of the longest wait that the next dial has, or 0
 }
 
@@ -27,12 +28,27 @@ func (l *Link) Want() {
 // firstDials are enough to reach most friends that are on, even if the channel loses some frames.
 const firstDials = 3
 
+// rollExchanges is the time for a dial and its answer, and for each modem to key up.
+const rollExchanges = 3
+
 // Untried reports whether the link is down, and shares a radio channel on which its first dials have yet to get their turns.
 func (l *Link) Untried() bool {
 	if l.radio == nil || l.state.InCircuit() || l.turns.dials >= firstDials {
 		return false
 	}
 	return l.set.mediumOf(l.radio).links > 1
+}
+
+// callsRoll reports whether the node's first dials have the channel to themselves. Each then waits only for the answer to the last.
+func (s *Set) callsRoll(m *medium) bool {
+	if m.use == unheard {
+		for l := range s.All() {
+			if l.radio == m.endpoint && l.Untried() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // wanted reports whether somebody waits for the link's next dial.
@@ -42,7 +58,7 @@ func (l *Link) wanted() bool {
 
 // goesFirst is true of a wanted link, unless its friend seems to be off and others have yet to be tried.
 func (l *Link) goesFirst() bool {
-	if l.handshake.dials >= wantedDials {
+	if l.handshake.dials >= wantedDials || l.turns.dials >= firstDials && l.radio != nil && l.set.mediumOf(l.radio).use == unheard {
 		for other := range l.set.All() {
 			if other.radio == l.radio && other.Untried() {
 				return false
@@ -82,7 +98,9 @@ func (l *Link) mayDial(now time.Duration, to Endpoint) (again time.Duration, may
 // spaceTries follows a dial or a sounding. Tries that seem to be in vain cost the channel as much, however many nodes make them.
 func (l *Link) spaceTries(now time.Duration, m *medium, inVain bool) {
 	gap := dialExchanges * m.timing().exchange()
-	if inVain {
+	if m.tried = true; l.set.callsRoll(m) {
+		gap = rollExchanges * m.timing().exchange()
+	} else if inVain {
 		gap *= time.Duration(m.stations() - 1)
 	}
 	m.dialAt = now + gap + l.set.jitter(gap/4+1)
@@ -131,7 +149,9 @@ func (l *Link) dialTurn(now time.Duration, m *medium) time.Duration {
 		latest += 3 * m.patience()
 	}
 	calm := max(m.quietSince(), m.dialledAt) + m.timeout(now)
-	at = max(at, min(calm, latest)+wait)
+	if !m.tried || !l.set.callsRoll(m) {
+		at = max(at, min(calm, latest)+wait)
+	}
 	for other := range l.set.All() {
 		if other != l && other.session == nil && other.radio == m.endpoint && other.handshake.redialAt <= now+time.Second && other.dialsBefore(l) {
 			return max(at, now+m.timing().exchange())
