@@ -13,13 +13,14 @@ import (
 	"harborline.example/voltmesh/internal/long"
 )
 
-func mountBtrfs(t *testing.T, mib int64, options ...string) string {
+// mountImage makes a file system with the command mkfs.
+func mountImage(t *testing.T, mib int64, mkfs ...string) string {
 	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	must(t, os.WriteFile(image, nil, 0o600))
 	must(t, os.Truncate(image, mib<<20))
-	for _, command := range [][]string{append([]string{"mkfs.btrfs", "-q", image}, options...), {"mount", "-o", "loop", image, dir}} {
+	for _, command := range [][]string{append(mkfs, "-q", image), {"mount", "-o", "loop", image, dir}} {
 		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Skipf("this needs btrfs-progs, and a kernel with Btrfs and loop devices: %v: %s", err, out)
+			t.Skipf("this needs %s, and a kernel with that file system and loop devices: %v: %s", mkfs[0], err, out)
 		}
 	}
 	t.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH) })
@@ -31,7 +32,7 @@ func TestTheReserveIsUsedOnAFullBtrfsDisk(t *testing.T) {
 	if !withMounts(t) {
 		return
 	}
-	node := withSign(t, mountBtrfs(t, 128))
+	node := withSign(t, mountImage(t, 128, "mkfs.btrfs"))
 	r := start(t, node)
 	for range 100 {
 		r.add(disk.Own, numbered(1, 50_000)...)
@@ -58,7 +59,7 @@ func TestSmallWritesGoOnOnAFullBtrfsDisk(t *testing.T) {
 	if !withMounts(t) {
 		return
 	}
-	node := withSign(t, mountBtrfs(t, 128))
+	node := withSign(t, mountImage(t, 128, "mkfs.btrfs"))
 	r := start(t, node)
 	r.add(disk.Own, numbered(4, 15_000)...)
 	for range 3 {
@@ -77,7 +78,7 @@ func TestASmallBtrfsDiskThatMailHasFilledHasRoomForUrgentMail(t *testing.T) {
 	if !withMounts(t) {
 		return
 	}
-	r := start(t, withSign(t, mountBtrfs(t, 32, "--mixed")))
+	r := start(t, withSign(t, mountImage(t, 32, "mkfs.btrfs", "--mixed")))
 	for r.freshRoom().Free > fullReserve/4 {
 		r.add(disk.Own, numbered(1, 60_000)...)
 	}

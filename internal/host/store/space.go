@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,7 @@ type space struct {
 	files                         files
 	size, block, reserve, segment int64
 	withheld                      int64 // of the free space that the disk shows
+	unjournaled                   bool  // see lacksJournal
 	stock                         *stock
 	// hoarding is set while blocks that are freed do not come back, as when root has filled the disk. The store then
 	// frees none, and writes only where it has blocks.
@@ -77,6 +79,7 @@ func newSpace(f files) *space {
 	if copiesOnWrite(f.dir) {
 		s.withheld = cowMargin
 	}
+	s.unjournaled = lacksJournal(f.dir)
 	s.curious.Store(true)
 	return s
 }
@@ -110,6 +113,17 @@ func (s *space) step(small bool) int64 {
 		return s.block
 	}
 	return max(s.segment/stepsInSegment/s.block, 1) * s.block
+}
+
+// keepInOnePiece gives a log's tail the rest of its blocks, if the disk needs that and has them. The first step is left out,
+// as many logs stay short.
+func (s *space) keepInOnePiece(log string, file file, info fs.FileInfo) {
+	if !s.unjournaled || info.Size() == 0 || s.hoarding.Load() || s.capped.Load() {
+		return
+	}
+	if size := s.segmentFor(log) / s.block * s.block; allocated(info) < size && s.available() >= size {
+		allocateAhead(file.File, size) // if that fails, it grows as on any other disk
+	}
 }
 
 // ample reports whether the disk is far from full.

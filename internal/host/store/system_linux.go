@@ -40,9 +40,7 @@ const errCorrupt = unix.EUCLEAN
 
 // addWatermark allocates blocks past the end of the heads file. Any program that writes a copy over the file truncates
 // it, which frees them. Changing its name, owner, mode or times does not.
-func addWatermark(file *os.File) error {
-	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, headsSize+watermarkSize)
-}
+func addWatermark(file *os.File) error { return allocateAhead(file, headsSize+watermarkSize) }
 
 const ubifsMagic = 0x24051905
 

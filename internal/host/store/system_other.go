@@ -27,3 +27,7 @@ const errCorrupt = syscall.EIO
 func addWatermark(*os.File) error { return errors.ErrUnsupported }
 
 func identify(string) fileID { return fileID{} }
+
+func lacksJournal(string) bool { return false }
+
+func allocateAhead(*os.File, int64) error { return errors.ErrUnsupported }

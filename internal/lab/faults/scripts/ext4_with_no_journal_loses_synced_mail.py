@@ -1,23 +1,25 @@
 """Promises 1 and 2: what a friend has synced survives a power cut, and accepted mail arrives.
 
-A hub's card has ext4 with no journal. The hub is the only friend of six homes, which offer mail for a node that is off.
+A hub's card has ext4 with no journal, and its free blocks are scattered. The hub is the only friend of six homes, which offer mail for a node that is off.
 It is killed twice, and then loses its power. The homes lose their disks. The hub's card gets e2fsck, and all start again.
 About one round in nine shows the bug, so rounds begin for two minutes, and a run can pass by chance.
 
 Right: the hub finds no copy damaged, and each letter that was accepted with two copies arrives.
-FAULT_CONTROL=1: the card has a journal.
+FAULT_CONTROL=1: the card has a journal. FAULT_CASE=roomy: its free blocks are not scattered.
 """
 import itertools
 import random
 import threading
 import time
 
-from disks7_rig import CONTROL, Machine, namespaces, up
+from disks7_rig import CASE, CONTROL, Machine, namespaces, up
 from disks_rig import beside, wipe
-from handrig import befriend, until, verdict
+from handrig import befriend, sh, until, verdict
 
 namespaces()
 hub = Machine("hub", "ext4" if CONTROL else "ext4-nojournal", mib=128)
+if CASE != "roomy":
+    sh("sh", "-c", 'cd "$0" && split -a 5 -d -b 16K /dev/zero 2>/dev/null; sync -f . && rm x*[02468] && sync -f .', hub.card.path)
 homes = [Machine(f"home-{i}", None) for i in range(6)]
 clinic, mate = Machine("clinic", None), Machine("mate", None)
 for node in homes + [clinic, mate]:
