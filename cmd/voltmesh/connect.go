@@ -30,10 +30,7 @@ func openClient(dir string) (*client.Client, error) {
 		}
 		stop := context.AfterFunc(ctx, func() { conn.Close() })
 		closing, err := challenge(conn, address, token)
-		if stop(); errors.Is(err, errNoProof) && folder.RunByEarlierRelease(dir) {
-			err = nil
-		}
-		if err == nil && !closing {
+		if stop(); err == nil && !closing {
 			return conn, nil
 		}
 		if conn.Close(); err != nil {
@@ -55,7 +52,7 @@ func warnIfAlone(copies int) {
 }
 
 var errNoProof = errors.New("what answers there does not show that it is this node, so it was not given the token. " +
-	"A node of an earlier release cannot: upgrade and restart it, or run the command in its own folder. If another program has the port, stop that")
+	"A node of version 0.5 or earlier cannot: restart it with this program. If another program has the port, stop that")
 
 func challenge(conn net.Conn, address, token string) (closing bool, _ error) {
 	nonce, digest := rand.Text(), access.DigestOf(token)

@@ -25,10 +25,9 @@ func TestACommandGivesTheTokenToNoOtherProgramOnThePort(t *testing.T) {
 	}))
 	defer other.Close()
 	m.edit(folder.SettingsFile, address, other.Listener.Addr().String())
-	eventually(t, "its files", func() bool { return !folder.RunByEarlierRelease(m.dir) })
 	m.refuses("does not show", "status")
 	m.kill()
-	if m.refuses("upgrade and restart it", "status"); heard.String() == "" || strings.Contains(heard.String(), token) {
+	if m.refuses("restart it with this program", "status"); heard.String() == "" || strings.Contains(heard.String(), token) {
 		t.Errorf("the other program heard %q", heard)
 	}
 	if _, said, _ := m.try("", "status"); strings.Contains(said, "not running") {

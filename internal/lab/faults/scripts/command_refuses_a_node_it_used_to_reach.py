@@ -2,7 +2,7 @@
 
 An operator's laptop has a folder with just the `api` line and `api.token`, as for a tunnel. The laptop has the new program, and the node still 9ca07a8.
 FAULT_CASE=limited: the node is new too, and the folder has a limited token, as docs/tokens.md advises for each program.
-Right: `send` works.
+Right: `send` works. A node of 9ca07a8 cannot show that it knows the token, so there it refuses, and names the remedy.
 FAULT_CONTROL=1 has a node of the same release, and the owner's token.
 """
 import os
@@ -25,4 +25,4 @@ clinic.dir.mkdir()
 (clinic.dir / "voltmesh.toml").write_text(f'api = "127.0.0.1:{clinic.api}"\n')
 (clinic.dir / "api.token").write_text(token)
 code, said = run(clinic, "send", "home", "hello")
-verdict(code == 0, f"send exits {code}: {said}")
+verdict(code == 0 if CONTROL or CASE == "limited" else code != 0 and "restart it with this program" in said, f"send exits {code}: {said}")

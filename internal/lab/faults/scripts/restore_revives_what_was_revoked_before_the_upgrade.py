@@ -5,7 +5,7 @@ Five letters wait unread when the machine is ruined and restored.
 
 Right: the deleted webhook gets nothing, and the old token gets 401. FAULT_CONTROL=1 runs the new program once before the changes.
 """
-from handrig import private_namespaces
+from handrig import private_namespaces, sh
 
 private_namespaces()
 import time
@@ -17,7 +17,7 @@ hook, old_token = Hook(), (clinic.dir / "api.token").read_text().strip()
 set_forwards(clinic, {"name": "pager", "webhook": hook.url()})
 clinic.program = [OLD]
 up(clinic, harbor)
-need(until(30, lambda: "pager" in clinic.cli("reader", "list")), "the forward starts")
+need(until(30, lambda: "pager" in sh(OLD, "reader", "list", "--dir", clinic.dir)), "the forward starts")
 file = backup(clinic)
 if CONTROL:
     upgrade(clinic)

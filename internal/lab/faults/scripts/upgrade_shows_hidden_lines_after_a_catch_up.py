@@ -8,7 +8,7 @@ Right: she sees only the third. FAULT_CONTROL=1 leaves the catch-up out.
 import json
 import time
 
-from handrig import private_namespaces
+from handrig import private_namespaces, sh
 
 private_namespaces()
 from couriers_rig import CONTROL, chain, off, up, wipe
@@ -34,7 +34,7 @@ up(clinic, harbor)
 if not CONTROL:
     wipe(clinic)
     on(clinic)
-clinic.cli("person", "add", "ann")
+sh(OLD, "person", "add", "ann", "--dir", clinic.dir)
 reads(b"hidden")
 covered(clinic)
 off(clinic)

@@ -6,7 +6,7 @@ FAULT_CONTROL=1 has a node of the same release.
 """
 import os
 
-from handrig import Node, befriend, free_port, private_namespaces, verdict
+from handrig import Node, befriend, free_port, private_namespaces, sh, verdict
 
 private_namespaces()
 from doors_rig import CONTROL, run, up
@@ -21,5 +21,5 @@ up(clinic, home)
 for text in "one", "two", "three":
     home.cli("send", "clinic", text, "--wait")
 run(clinic, "inbox", "--reader", "pager", "--ack")
-left = clinic.cli("inbox", "--reader", "pager").count("home: ")
+left = sh(clinic.program[0], "inbox", "--reader", "pager", "--dir", clinic.dir).count("home: ")
 verdict(left >= 2, f"{left} of 3 messages are left for the forward")
