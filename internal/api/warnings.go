@@ -106,7 +106,7 @@ func (s Status) cutOffFor() time.Duration {
 // explainConflicts speaks of the node's own name if that is among them, since its owner must then act.
 func explainConflicts(s node.Status) string {
 	if len(s.Contested) > 0 {
-		return "each of these names is both a node's and a role's, so mail to it waits, or reaches the role from those who do not know the node: " + someNames(s.Contested) +
+		return "each of these names is both a node's and a role's, so mail to it waits: " + someNames(s.Contested) +
 			`; ask the network's authority to end the role with "voltmesh network role NAME --none", or to revoke the node`
 	}
 	if slices.Contains(s.Conflicts, s.Name) {

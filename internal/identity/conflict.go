@@ -80,6 +80,9 @@ func (s *Notices) AddedConflicts() int {
 	return len(s.conflicts.order)
 }
 
+// Proofs counts the conflicts and namesakes that were ever news to the set.
+func (s *Notices) Proofs() int { return s.AddedConflicts() + len(s.Namesakes()) }
+
 // Conflicts yields the open ones after the first so many that were added, each with the count up to itself.
 func (s *Notices) Conflicts(after int) iter.Seq2[int, Conflict] {
 	return func(yield func(int, Conflict) bool) {

@@ -109,6 +109,7 @@ type Notices struct {
 	byName    map[Name][]Notice
 	moves     int
 	conflicts conflicts
+	namesakes []Certificate // see AddNamesake
 	decrees   decrees
 	outcasts  map[Name]Certificate // see Judge
 }

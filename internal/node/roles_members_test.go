@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -165,12 +164,28 @@ func TestMailWaitsWhileARoleHasANodesName(t *testing.T) {
 }
 
 func TestAStrangersMailWaitsWhileARoleHasANodesName(t *testing.T) {
-	knownissue.Expect(t, "A stranger's mail for a node can go to a role with its name")
-	net := townOfClinics(t, sim.Options{Seed: 1, Check: true}, 5*ms, 10_000)
-	proclaimRole(t, net, "third", 1, "first")
-	net.Send("home", offer("third", 10))
-	if net.Run(time.Minute); len(net.Inbox("first")) != 0 {
-		t.Error("the role's member has it")
+	for what, c := range map[string]struct{ offAtNotice, offLater []identity.Name }{
+		"all are on":            {},
+		"the node is off":       {offAtNotice: []identity.Name{"third"}, offLater: []identity.Name{"third"}},
+		"the sender was off":    {offAtNotice: []identity.Name{"home"}},
+		"the sender restarts":   {offLater: []identity.Name{"home"}},
+		"the town has no power": {offLater: []identity.Name{"home", "hub", "first", "second", "third"}},
+	} {
+		net := townOfClinics(t, sim.Options{Seed: 1, Check: true}, 5*ms, 10_000)
+		toEach(net.Kill, c.offAtNotice...)
+		proclaimRole(t, net, "third", 1, "first")
+		toEach(net.Start, c.offAtNotice...)
+		net.Run(5 * time.Second)
+		toEach(net.Kill, c.offLater...)
+		toEach(net.Start, c.offLater...)
+		net.Send("home", offer("third", 10))
+		if net.Run(time.Minute); lettersAtClinics(net) != 0 || net.Node("home").Barred("third") != node.Conflict {
+			t.Errorf("%s: the role's member has %d letters", what, len(net.Inbox("first")))
+		}
+		proclaimRole(t, net, "third", 2)
+		if net.Run(30 * time.Second); len(net.Inbox("third")) != 1 || net.Node("home").Status().Conflicts != nil {
+			t.Errorf("%s: the letter waits for %v once the role has ended", what, waitsAtHome(net))
+		}
 	}
 }
 

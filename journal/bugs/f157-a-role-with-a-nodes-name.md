@@ -11,5 +11,15 @@ Ending the role sends it to the node, and revoking the node sends it to the role
 
 **Cost.** None for other mail.
 
-**Left.** A sender that has never been in touch with the node does not meet the conflict, and writes to the role. `TestAStrangersMailWaitsWhileARoleHasANodesName` is expected to fail.
-Two fixes were only reasoned. To wait for a look-up of the role's name would delay letters to every sound role, most of all in a split network. To spread the conflict needs a new kind of notice, which 0.7 would not pass on.
+## A stranger's letter
+
+A sender that had never been in touch with the node did not meet the conflict, and wrote to the role.
+
+**Fix.** The node and each of its friends pass its certificate on, as the role's namesake. A node that has one treats the name as above, and keeps it in its cache.
+To wait for a look-up of the role's name was the other way. It would delay letters to every sound role, and miss a node that is off.
+
+**Tests.** `TestAStrangersMailWaitsWhileARoleHasANodesName`, with the node off, the sender off and a blackout, and `namesakes_test.go` in gossip.
+
+**Cost.** No byte in a sound network. While a role has a namesake, one certificate each way in every session, also after the role has ended.
+
+**Left.** A letter that leaves before the proof has come goes to the role, as under the limit "A name that was given twice". Version 0.7 passes no proof on.

@@ -10,12 +10,12 @@ import (
 // An authority that was restored from a backup can give a role a node's name, or the reverse. A sender that knows both cannot tell
 // which a letter is for. It accepts that as one to the node, and sends nothing until the role has ended or the node is revoked.
 
-// isNode reports whether this node knows keys that hold a name. A pin outlasts the office's cache, but also a withdrawal.
+// isNode reports whether this node knows of keys that hold a name. A pin outlasts the office's cache, but also a withdrawal.
 func (s *switchboard) isNode(name identity.Name) bool {
 	notices := s.o.Self.Notices
 	withdrawn := func(d identity.Delegation) bool { return d.Names.Covers(name) && notices.Withdrawn(d) }
 	_, pinned := s.o.Pins.Of(name.ID())
-	return name == s.o.name ||
+	return name == s.o.name || notices.HasNamesake(name) ||
 		!notices.Out(name) && (s.o.Pins.Lacks(name) || pinned && !slices.ContainsFunc(notices.Delegations(), withdrawn))
 }
 

@@ -12,6 +12,8 @@ type decreePeer struct {
 	comparison
 	owed     []identity.Decree // the last goes first
 	unsorted bool
+
+	namesakesPassed int
 }
 
 // keepEndsFirst begins with the parts that let either end of the link back in. The friend would otherwise drop the link for an
@@ -35,7 +37,9 @@ func (p *decreePeer) keepEndsFirst(set *identity.Notices, ends []identity.Certif
 // OfferDecree has a decree sent.
 func (p *Peer) OfferDecree(d identity.Decree) { p.decrees.offer(d) }
 
-func (p *decreePeer) offer(d identity.Decree) { p.owed, p.unsorted = append(p.owed, d), true }
+func (p *decreePeer) offer(d identity.Decree) {
+	p.owed, p.unsorted, p.namesakesPassed = append(p.owed, d), true, 0
+}
 
 // ComparedDecrees reports whether this end has begun to compare them, and whether the friend has. One on v0.6 never does.
 func (p *Peer) ComparedDecrees() (here, there bool) {

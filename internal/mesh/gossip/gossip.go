@@ -25,6 +25,7 @@ const (
 	kindDecreeDigest // these three are like the first three
 	kindDecreeBuckets
 	kindDecrees
+	kindNamesake // one certificate
 )
 
 const (
@@ -61,7 +62,7 @@ func (p *Peer) Differs() bool { return p.differs || p.decrees.differs }
 
 // Due reports whether Next has a message.
 func (p *Peer) Due(set *identity.Notices) bool {
-	return p.noticesDue(set) || p.decrees.due(set) || p.conflicts.due(set)
+	return p.noticesDue(set) || p.decrees.due(set) || p.decrees.namesakeDue(set) || p.conflicts.due(set)
 }
 
 func (p *Peer) noticesDue(set *identity.Notices) bool {
@@ -78,6 +79,8 @@ func (p *Peer) Next(b []byte, room int, set *identity.Notices, ends ...identity.
 		return p.comparison.next(b, kindDigest, digests(set))
 	case p.decrees.due(set):
 		return p.decrees.next(b, room, set, ends)
+	case p.decrees.namesakeDue(set):
+		return p.decrees.nextNamesake(b, set)
 	}
 	return p.conflicts.next(b, room, set) // last, as the others may settle one
 }
@@ -106,7 +109,7 @@ func (p *Peer) nextNotices(room int, set *identity.Notices) (message []byte) {
 	return dated
 }
 
-// News is what a message has added to the set, besides conflicts.
+// News is what a message has added to the set, besides conflicts and namesakes.
 type News struct {
 	Notices []identity.Notice
 	Decrees []identity.Decree
@@ -142,6 +145,8 @@ func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news News, err erro
 		}
 	case kindDecreeDigest <= kind && kind <= kindDecrees:
 		news.Decrees, err = p.decrees.hear(kind, in, set)
+	case kind == kindNamesake:
+		err = hearNamesake(in, set)
 	default:
 		err = p.conflicts.hear(kind, in, set)
 	}

@@ -13,6 +13,7 @@ import (
 const (
 	// Every node saves the conflicts, and friends bring back what a cache has lost.
 	conflictsFile = "conflicts"
+	namesakesFile = "namesakes"
 	// conflictSaveGap lets a long list arrive in few writes.
 	conflictSaveGap = time.Second
 )
@@ -93,26 +94,35 @@ func (s *Service) proven() (names []identity.Name) {
 
 // noteConflicts has a new conflict saved soon, together with the keys that are in use.
 func (s *Service) noteConflicts(now time.Duration) {
-	if s.savedConflicts != s.self.Notices.AddedConflicts() {
+	if s.savedConflicts != s.self.Notices.Proofs() {
 		s.saveAt = min(s.saveAt, now+conflictSaveGap)
 	}
 }
 
 func (s *Service) saveConflicts() {
-	if s.savedConflicts == s.self.Notices.AddedConflicts() {
+	if s.savedConflicts == s.self.Notices.Proofs() {
 		return
 	}
-	var data []byte
+	var data, namesakes []byte
 	for _, c := range s.self.Notices.Conflicts(0) {
 		data = c.Append(data)
 	}
-	s.savedConflicts = s.self.Notices.AddedConflicts()
+	s.savedConflicts = s.self.Notices.Proofs()
 	s.cache.Save(conflictsFile, data)
+	for _, c := range s.self.Notices.Namesakes() {
+		namesakes = c.Append(namesakes)
+	}
+	if namesakes != nil {
+		s.cache.Save(namesakesFile, namesakes)
+	}
 }
 
 func (s *Service) loadConflicts() {
 	for in := wire.NewReader(s.cache.Load(conflictsFile)); in.Len() > 0; {
 		s.self.Notices.AddConflict(identity.ReadConflict(in)) // which skips one that is damaged or settled
 	}
-	s.savedConflicts = s.self.Notices.AddedConflicts()
+	for in := wire.NewReader(s.cache.Load(namesakesFile)); in.Len() > 0; {
+		s.self.Notices.AddNamesake(identity.ReadCertificate(in))
+	}
+	s.savedConflicts = s.self.Notices.Proofs()
 }

@@ -54,6 +54,17 @@ func (r *Relay) ReportConflict(c identity.Conflict) error {
 	return err
 }
 
+// reportNamesake passes on the certificate of this node or of a friend, if a role has that name.
+func (r *Relay) reportNamesake(name identity.Name) {
+	c := r.self.Certificate
+	if l := r.Links.Find(name.ID()); l != nil {
+		c = l.Friend
+	}
+	if news, _ := r.self.Notices.AddNamesake(c); news {
+		r.passOnConflicts()
+	}
+}
+
 func (r *Relay) passOnConflicts() { r.tellFriends(-1, func(*gossip.Peer) {}) }
 
 func (r *Relay) passOn(n identity.Notice, from int) {
@@ -64,6 +75,9 @@ func (r *Relay) passOn(n identity.Notice, from int) {
 func (r *Relay) passOnDecree(d identity.Decree, from int) {
 	r.NewDecrees = append(r.NewDecrees, d)
 	r.tellFriends(from, func(p *gossip.Peer) { p.OfferDecree(d) })
+	if d.Kind == identity.RoleDecree {
+		r.reportNamesake(identity.Name(d.Subject))
+	}
 }
 
 func (r *Relay) tellFriends(except int, offer func(*gossip.Peer)) {
@@ -95,9 +109,9 @@ func (r *Relay) nextGossip(now time.Duration, slot int) link.Parcel {
 }
 
 func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
-	conflicts := r.self.Notices.AddedConflicts()
+	proofs := r.self.Notices.Proofs()
 	news, err := r.ports[slot].gossip.Hear(in, r.self.Notices)
-	if conflicts != r.self.Notices.AddedConflicts() {
+	if proofs != r.self.Notices.Proofs() {
 		r.passOnConflicts()
 	}
 	for _, n := range news.Notices {
