@@ -1,7 +1,7 @@
 package bulletin
 
 import (
-	"slices"
+	"encoding/binary"
 	"time"
 
 	"harborline.example/voltmesh/internal/wire"
@@ -33,17 +33,51 @@ func (h *highWater) raise(now time.Duration, to time.Time) {
 // agreeWithin is how near two clocks are if both are right.
 const agreeWithin = 5 * time.Minute
 
-// highestDate drops a lead over a clock that agrees with another node's, as a bulletin's number shows it: the boot that was
-// ahead was then the wrong one. Boards that start with no date can agree too, but only far back, where a lead hides no time off.
-func (b *Board) highestDate(now time.Duration, wall time.Time) time.Time {
-	lead := b.date.see(now, wall).Sub(wall)
-	agrees := func(e *entry) bool {
-		return wall.Sub(time.UnixMicro(int64(e.number)).Add(now-e.sentAt+e.guessed)).Abs() <= agreeWithin
+// hasShortLead reports whether the mark is ahead by so little that another node's date can settle it. Boards that start with no
+// date can agree too, but only far back, where a lead hides no time off.
+func (h *highWater) hasShortLead() bool {
+	lead := h.mark.Sub(h.clock)
+	return lead > 0 && lead <= MostLifetime
+}
+
+// compare drops such a lead over a clock that agrees with another node's: the boot that was ahead was then the wrong one.
+func (h *highWater) compare(now time.Duration, other time.Time) (dropped bool) {
+	if dropped = h.hasShortLead() && h.clock.Add(now).Sub(other).Abs() <= agreeWithin; dropped {
+		h.mark = h.clock
 	}
-	if lead <= MostLifetime && slices.ContainsFunc(b.senders, func(s *sender) bool { return s != b.own() && slices.ContainsFunc(s.entries, agrees) }) {
-		b.date.mark = b.date.clock
+	return dropped
+}
+
+// highestDate first compares the clock with other senders', as their bulletins' numbers show them.
+func (b *Board) highestDate(now time.Duration, wall time.Time) time.Time {
+	b.date.see(now, wall)
+	for _, s := range b.senders {
+		for _, e := range s.entries {
+			if s != b.own() {
+				b.date.compare(now, time.UnixMicro(int64(e.number)).Add(now-e.sentAt+e.guessed))
+			}
+		}
 	}
 	return b.date.mark.Add(now)
+}
+
+// nextOnDates has a sender with a lead ask each friend for the date, since its own numbers show it nothing.
+func (b *Board) nextOnDates(now time.Duration, slot int) []byte {
+	switch {
+	case b.owedDate.has(slot):
+		b.owedDate.set(slot, false)
+		return binary.BigEndian.AppendUint64([]byte{kindDate}, uint64(b.date.clock.Add(now).UnixMilli()))
+	case !b.askedDate.has(slot) && b.date.hasShortLead() && b.date.mark.Sub(b.date.clock) > dateSlack && b.own() != nil:
+		b.askedDate.set(slot, true)
+		return []byte{kindAskDate}
+	}
+	return nil
+}
+
+func (b *Board) hearDate(now, ago time.Duration, in *wire.Reader) {
+	if date := time.UnixMilli(int64(in.Uint64())); in.Err() == nil && b.date.compare(now, date.Add(ago)) && b.Changed != nil {
+		b.Changed()
+	}
 }
 
 // timeOff guesses how long ago a save was, from the time of day then and now, and the highest until then.

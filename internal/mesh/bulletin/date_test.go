@@ -3,8 +3,6 @@ package bulletin
 import (
 	"testing"
 	"time"
-
-	"harborline.example/voltmesh/internal/knownissue"
 )
 
 func TestTimeOffCountsFromTheHighestDate(t *testing.T) {
@@ -60,8 +58,31 @@ func TestAnEarlierBootAheadBringsNoEndedWarningBack(t *testing.T) {
 }
 
 func TestAnEarlierBootAheadBringsNoEndedWarningBackAtItsSender(t *testing.T) {
-	knownissue.Expect(t, "A sender can show its own ended bulletin")
-	afterABootAhead(t, func() *Board { return office(t, "office") }, func(sender *Board) { send(t, sender, 0, hour("leave")) })
+	afterABootAhead(t, func() *Board { return office(t, "office") }, func(sender *Board) {
+		send(t, sender, 0, hour("leave"))
+		meet(t, 0, sender, boardAt(noon.Add(time.Minute)))
+	})
+}
+
+func boardAt(date time.Time) *Board {
+	b := board("home")
+	b.Load(0, date, nil)
+	return b
+}
+
+// The sender's own dates are the same as in that test, but the boot that was behind is the wrong one.
+func TestLimitUnmeasuredTimeASenderKeepsItsLeadUnlessAFriendHasItsDate(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, friend := range []*Board{nil, board("home"), boardAt(noon.Add(day))} {
+		sender := office(t, "office")
+		sender.Load(0, noon, office(t, "office").Save(0, noon.Add(day)))
+		if send(t, sender, 0, hour("leave")); friend != nil {
+			meet(t, 0, sender, friend)
+		}
+		later := office(t, "office")
+		later.Load(0, noon.Add(day+20*time.Minute), sender.Save(0, noon))
+		expect(t, later, 0, "leave")
+	}
 }
 
 // The office is restored with no date, and its first friend has missed a change.

@@ -19,14 +19,17 @@ const (
 	kindEnds            // a sender's ID, and its ends; see ends.go
 	kindAskSaved        // a sender's ID; see kept.go
 	kindSaved           // that ID, and the sum of what is saved
+	kindAskDate         // see date.go
+	kindDate            // the time of day
 )
 
 // sessions have a bit for each friend, which the end of its session clears.
 type sessions struct {
-	wake           func(slot int)
-	open           slots // have asked for a message
-	greeted, heard slots // have been sent digests; have sent theirs, and so know of bulletins and can date an age
-	busy           slots // one message is on its way at a time, so they arrive in order
+	wake                func(slot int)
+	open                slots // have asked for a message
+	greeted, heard      slots // have been sent digests; have sent theirs, and so know of bulletins and can date an age
+	askedDate, owedDate slots
+	busy                slots // one message is on its way at a time, so they arrive in order
 }
 
 func (s *sessions) wakeAll() {
@@ -119,7 +122,10 @@ func (b *Board) next(now time.Duration, slot int) (message []byte, again time.Du
 			}
 		}
 	}
-	return b.nextOnKeeping(slot), again
+	if message = b.nextOnKeeping(slot); message != nil {
+		return message, again
+	}
+	return b.nextOnDates(now, slot), again
 }
 
 func (s *sender) list(now time.Duration, asks bool) []byte {
@@ -184,6 +190,10 @@ func (b *Board) Hear(now, ago time.Duration, slot int, in *wire.Reader) error {
 		b.hearAskSaved(slot, in)
 	case kind == kindSaved:
 		b.hearSaved(in)
+	case kind == kindAskDate:
+		b.owedDate.set(slot, true)
+	case kind == kindDate:
+		b.hearDate(now, ago, in)
 	case kind == kindBulletin:
 		if s, a, news := b.find(in.ID()), readAge(in, ago), readBulletin(in); s != nil && in.Err() == nil {
 			b.arrival.came(slot, numbered{s.id, news.number})
@@ -247,6 +257,8 @@ func (b *Board) Closed(slot int) {
 	b.greeted.set(slot, false)
 	b.heard.set(slot, false)
 	b.busy.set(slot, false)
+	b.askedDate.set(slot, false)
+	b.owedDate.set(slot, false)
 	for _, s := range b.senders {
 		s.compared |= s.known
 		s.known.set(slot, false)
