@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/maillog"
+	"harborline.example/voltmesh/internal/mail/mark"
 	"harborline.example/voltmesh/internal/sorts"
 )
 
@@ -81,6 +82,16 @@ func (s *Store) BeforeLoss(k Key) (_ Row, found bool) {
 	_, r := s.old.row(k.stored())
 	got, found, _ := s.old.read(k.Table, r, s.log.Read)
 	return got, found && !s.Hides(k, got.Born)
+}
+
+// madeLater reports whether a mark is of a half-open term, and later than one of another boot. That is sure while its own boot runs.
+// After that the clocks and the disks must agree: its term has the higher number, and the log has just left it or went on from it
+// without the other.
+func (s *Store) madeLater(m, other mark.Mark) bool {
+	past := s.log.Past
+	era := past.HalfEra(m.Term)
+	return era != 0 && (m.Boot == s.log.Boot() ||
+		other.Term < m.Term && (era == past.Vouches() || !past.Stray(m.Term) && past.Stray(other.Term)))
 }
 
 // asleep reports whether a row grants something, and a friend that has yet to answer may know of its deletion.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -134,11 +133,60 @@ func TestAGrantOutlivesAnOlderRevocationThatTurnsUpInItsBoot(t *testing.T) {
 }
 
 func TestAGrantOutlivesAnOlderRevocationThatTurnsUpAfterARestart(t *testing.T) {
-	knownissue.Expect(t, "A mute can be undone by an older unmute")
 	k := Key{Table: passes, Name: "a"}
 	w := grantAfterAnUnheardOfRevocation(t, k, "new")
 	w.Boot(w.Own.Memory, disk.Origin{})
 	w.Wait(12 * time.Second)
 	w.becomeWhole()
+	for _, d := range []*disk.Memory{w.Own.Memory, {}} {
+		w.want(map[Key]string{k: "new"})
+		w.Boot(d, disk.Origin{})
+		w.Wait(time.Minute)
+	}
 	w.want(map[Key]string{k: "new"})
+}
+
+func TestAGrantOutlivesAnOlderRevocationThatAFriendWhichWasGivenUpBrings(t *testing.T) {
+	k := Key{Table: passes, Name: "a"}
+	w := grantAfterAnUnheardOfRevocation(t, k, "new")
+	if err := w.Log.Guard.GiveUp(w.Now, "c"); err != nil {
+		t.Fatal(err)
+	}
+	w.Wait(time.Minute)
+	w.Boot(w.Own.Memory, disk.Origin{})
+	w.Wait(time.Minute)
+	w.becomeWhole()
+	w.Wait(10 * time.Minute)
+	w.want(map[Key]string{k: "new"})
+}
+
+func TestARevocationEndsAnOlderGrantThatItHadNotHeardOf(t *testing.T) {
+	for what, c := range map[string]struct {
+		clock   time.Duration
+		putBack bool
+	}{"the clocks are right": {}, "the clocks go back": {clock: -time.Hour}, "the grant's disk is put back": {putBack: true}} {
+		t.Run(what, func(t *testing.T) {
+			k, w := Key{Table: passes, Name: "a"}, newWorld(t, 0)
+			w.commit(put(Key{Table: passes, Name: "other"}, "older"))
+			w.Wait(time.Minute)
+			w.drown()
+			w.commit(put(k, "old"))
+			w.Wait(time.Minute)
+			first := w.Own.Memory
+			w.Own.Ahead = c.clock
+			for i, f := range w.Friends {
+				f.Dark, f.Ahead = i != 2, c.clock
+			}
+			w.Boot(&disk.Memory{}, disk.Origin{})
+			w.Wait(12 * time.Second)
+			w.s.Commit(w.Now, deleting(Only(k)), func(error) {})
+			if w.Wait(time.Minute); c.putBack {
+				w.Own.Memory = first
+			}
+			w.Boot(w.Own.Memory, disk.Origin{})
+			w.Friends[0].Dark, w.Friends[1].Dark = false, false
+			w.becomeWhole()
+			w.want(map[Key]string{k: ""})
+		})
+	}
 }

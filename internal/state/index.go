@@ -24,8 +24,8 @@ type index struct {
 	inherited  map[position]key     // see Store.Inherit
 	tombstones tombstones
 	usage      [classes]usage
-	// justMade reports whether a mark is of the boot that runs, and of a half-open term. It may be nil.
-	justMade func(mark.Mark) bool
+	// madeLater is [Store.madeLater], or nil.
+	madeLater func(m, other mark.Mark) bool
 
 	// These last from a record that arrives until settle.
 	replacedEarly map[mark.Mark]bool // versions whose replacement has come first

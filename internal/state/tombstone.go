@@ -132,10 +132,10 @@ func (x *index) hiders(k key, birth *stamp, bias Bias) iter.Seq[*tombstone] {
 	}
 }
 
-// outlives reports whether a grant is later than a tombstone, as its boot still runs. That counts only for one that was made while
+// outlives reports whether a grant is later than a tombstone that it does not name. That counts only for one that was made while
 // half open, and so by a caller who knew that the past was missing. On an image, it may rest on what the tombstone has ended.
 func (x *index) outlives(birth *stamp, bias Bias, t *tombstone) bool {
-	return bias == DeleteWins && t.at.Boot != birth.at.Boot && x.justMade != nil && x.justMade(birth.at)
+	return bias == DeleteWins && t.at.Boot != birth.at.Boot && x.madeLater != nil && x.madeLater(birth.at, t.at)
 }
 
 // hidesBirth reports whether there is any.
