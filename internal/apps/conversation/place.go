@@ -74,6 +74,14 @@ func (s *Shelf) followRenewals(now time.Duration) time.Duration {
 	return s.peopleAt
 }
 
+// keepOnLoan gives a page that somebody reads in a tray on loan a start of her own, which follows her to her tray. The one
+// in hand may be an earlier holder's.
+func (b *Book) keepOnLoan(now time.Duration) {
+	if b.kept && b.shelf.node.Tray(b.tray).OnLoan() && !b.isSet(keptRow) {
+		b.shelf.write(now, state.Change{Put: []state.Put{{Key: b.setting(keptRow)}}}) // the next read tries again
+	}
+}
+
 // keepShown takes messages that the inbox has dropped since later mail has passed them. Those that a page has shown get rows.
 func (b *Book) keepShown(now time.Duration, dropped []mail.Message) {
 	for i := range dropped {

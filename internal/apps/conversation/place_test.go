@@ -231,7 +231,6 @@ func TestHerErasureFollowsHerFromATrayOnLoan(t *testing.T) {
 }
 
 func TestAPageThatRanOnLoanWithNoStartOfHersGoesOn(t *testing.T) {
-	knownissue.Expect(t, "A renewed person's first page can lack a message")
 	w := onLoan(t, false)
 	w.get("shown")
 	w.hasTexts(">meanwhile shown*")

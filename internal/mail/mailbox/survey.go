@@ -16,6 +16,11 @@ func (t Tray) KnowsItsReaders() bool {
 	return !t.box.log.HalfOpen() || t.box.inbox != nil && t.box.log.Surveyed() && t.box.inbox.PastOf(t.tray) != inbox.VeiledPast
 }
 
+// OnLoan reports whether a half-open node has given the tray to a person who may turn out to have another.
+func (t Tray) OnLoan() bool {
+	return t.box.log.HalfOpen() && t.box.inbox != nil && t.box.inbox.PastOf(t.tray) == inbox.VeiledPast
+}
+
 // Unjam is [copies.Guard.Unjam]. It comes before a change that frees mail.
 func (t Tray) Unjam() {
 	t.box.wake()
