@@ -10,3 +10,6 @@ func (s *Store) LackedSince(class Class) mark.Term {
 	}
 	return s.log.Era()
 }
+
+// LackedBeforeLoss is what LackedSince gave for rows with copies before a half-open log's loss.
+func (s *Store) LackedBeforeLoss() mark.Term { return s.log.Past.PublicEra() }

@@ -77,9 +77,13 @@ func (s *Shelf) followRenewals(now time.Duration) time.Duration {
 // keepOnLoan gives a page that somebody reads in a tray on loan a start of her own, which follows her to her tray. The one
 // in hand may be an earlier holder's.
 func (b *Book) keepOnLoan(now time.Duration) {
-	if b.kept && b.shelf.node.Tray(b.tray).OnLoan() && !b.isSet(keptRow) {
-		b.shelf.write(now, state.Change{Put: []state.Put{{Key: b.setting(keptRow)}}}) // the next read tries again
+	if !b.kept || !b.shelf.node.Tray(b.tray).OnLoan() || b.isSet(keptRow) {
+		return
 	}
+	if old, _ := b.shelf.tables.BeforeLoss(b.setting(keptRow)); old.At.Term < b.shelf.tables.LackedBeforeLoss() { // see lostCopies
+		b.noteGap(now)
+	}
+	b.shelf.write(now, state.Change{Put: []state.Put{{Key: b.setting(keptRow)}}}) // the next read tries again
 }
 
 // keepShown takes messages that the inbox has dropped since later mail has passed them. Those that a page has shown get rows.
