@@ -18,7 +18,7 @@ Mail that a program had freed before any page showed it lay in a row of which fr
 
 A friend's copy of a batch has a tick for each local row, and a trim on another disk never saw those rows. So neither shows that a row is dead. A replay now ends with the rows of the disk's other batches, and the tables take those that no deletion may cover. Each is written once more.
 
-The first form lost all of that on a full disk: a catch-up that was short of room dropped every replaced batch first. It now drops batches with local rows only as far as the fetch would not fit with a quarter of the reserve. It drops none if even all would not do, and waits for room. In between, an old disk loses its oldest history and marks the gap: 10 of 255 photos, with 12 MiB free. The other choice is a node that carries no mail, and whose owner may have nothing to free. The copies of unread mail make that fetch larger: with 4 MiB free the same node now waits for room, where 0.7 opened with 167 photos and no gap.
+The first form lost all of that on a full disk: a catch-up that was short of room dropped every replaced batch first. It now drops batches with local rows only as far as the fetch would not fit with a quarter of the reserve. It drops none if even all would not do, and waits for room. In between, an old disk loses its oldest history and marks the gap: 10 of 255 photos, with 12 MiB free. The other choice is a node that carries no mail, and whose owner may have nothing to free. It has since been taken, as the node now [keeps those rows and drops the rest](bugs/old-disk-drops-history-to-fit.md). The copies of unread mail make that fetch larger: with 4 MiB free the same node now waits for room, where 0.7 opened with 167 photos and no gap.
 
 ## Gaps
 

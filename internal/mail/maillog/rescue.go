@@ -40,7 +40,7 @@ func (l *Log) eachSpare(b *batch.Batch, visit func(Record)) {
 		if record.Data[0]&^1 == batch.EvictableKind {
 			record.Data = append([]byte{record.Data[0] + batch.LocalKind - batch.EvictableKind}, record.Data[1:]...)
 		}
-		if record.Spare = true; record.Data[0]&^1 == batch.LocalKind || record.Data[0] == batch.DropKind {
+		if record.Spare = true; batch.IsSpare(record.Data) {
 			visit(record)
 		}
 	}

@@ -19,6 +19,25 @@ func (b *Batch) AddLocal(data []byte) int {
 	return size
 }
 
+// IsSpare reports whether a record can add a row to a log that no longer has its batch, or rule one out.
+func IsSpare(data []byte) bool {
+	return data[0]&^1 == LocalKind || data[0]&^1 == EvictableKind || data[0] == DropKind
+}
+
+// Spares returns a body with only such records, or nil if it has none.
+func (b *Batch) Spares(body []byte) []byte {
+	var records []byte
+	for r := range b.Records(body) {
+		if IsSpare(r.Data) {
+			records = AppendRecord(records, r.Mark, b.Mark, r.Data)
+		}
+	}
+	if records == nil {
+		return nil
+	}
+	return append(Header{}.Append(nil, b.Mark), records...)
+}
+
 // CopySize is about the Size of a friend's copy.
 func (b *Batch) CopySize() int {
 	if b.rare == nil {

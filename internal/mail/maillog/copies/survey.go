@@ -1,15 +1,12 @@
 package copies
 
 import (
-	"cmp"
 	"slices"
 
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/mail/keeper"
 	"harborline.example/voltmesh/internal/mail/maillog/batch"
-	"harborline.example/voltmesh/internal/mail/maillog/past"
 	"harborline.example/voltmesh/internal/mail/mark"
-	"harborline.example/voltmesh/internal/sorts"
 )
 
 // What a catch-up stores cannot be dropped until the node is whole. So a half-open node on a small disk stores only the newest
@@ -98,7 +95,7 @@ func (g *Guard) Unjam() {
 	}
 	first, _ := g.host.Span(disk.Own)
 	below, bytes := first, int64(0)
-	for _, f := range sorts.Sorted(slices.Values(g.catchUp.Found.List), func(a, b *past.Finding) int { return cmp.Compare(a.Index, b.Index) }) {
+	for _, f := range g.catchUp.Found.ByIndex() {
 		own := g.state.Term.Own(f.Term)
 		if f.Index < first {
 			continue

@@ -19,7 +19,9 @@ type gaps struct {
 // wherever it lies. A friend that is offered one, and lacks it, catches up.
 func Late(log string, record []byte) []byte {
 	if log == disk.Own {
-		if run, body, err := ParseOnDisk(record); err == nil && !keeper.IsParcel(run.Mark) {
+		if run, body, err := ParseOnDisk(record); err == nil && record[0] == salvagedOnDisk {
+			return record
+		} else if err == nil && !keeper.IsParcel(run.Mark) {
 			return encodeOnDisk(lateOnDisk, run, body)
 		}
 	} else if m, err := keeper.ParseMessage(record); err == nil && m.Verb == keeper.Batch && !keeper.IsParcel(m.Run.Mark) {

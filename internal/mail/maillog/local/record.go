@@ -14,16 +14,17 @@ const (
 	writtenOnDisk  = 'w' // a batch that was written on this disk
 	fetchedOnDisk  = 'f' // a batch that came back from a friend
 	lateOnDisk     = 'r' // a batch that could be read again after it was taken for lost
+	salvagedOnDisk = 'v' // the spare records of a batch that was dropped
 )
 
 func encodeOnDisk(kind byte, run mark.Run, body []byte) []byte {
 	return append(run.Append(append(make([]byte, 0, 32+len(body)), kind), mark.Mark{}), body...)
 }
 
-// ParseOnDisk decodes the record of a batch.
+// ParseOnDisk decodes the record of a batch, or of its salvage.
 func ParseOnDisk(record []byte) (run mark.Run, body []byte, err error) {
 	r := wire.NewReader(record)
-	if kind := r.Byte(); kind != writtenOnDisk && kind != fetchedOnDisk && kind != lateOnDisk {
+	if kind := r.Byte(); kind != writtenOnDisk && kind != fetchedOnDisk && kind != lateOnDisk && kind != salvagedOnDisk {
 		r.Fail()
 	}
 	return mark.ReadRun(r, mark.Mark{}), r.Rest(), r.Err()

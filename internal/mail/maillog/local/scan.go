@@ -54,7 +54,9 @@ func (d *Disk) ScanStep() *Scan {
 			if s.Cause != "" && !s.Began(OwnsHalf) {
 				found.behindAt = index
 			}
-		} else if run, body, err := ParseOnDisk(record); err == nil {
+		} else if run, body, err := ParseOnDisk(record); err == nil && record[0] == salvagedOnDisk {
+			found.AddSalvage(&batch.Batch{Run: run, Index: index}, body)
+		} else if err == nil {
 			found.Add(&batch.Batch{Run: run, Index: index}, body, record[0] == fetchedOnDisk)
 			if record[0] == lateOnDisk {
 				found.Reread.Add(run)
