@@ -94,10 +94,13 @@ func (r Readers) change(now time.Duration, holders list, c state.Change, spared 
 	}
 	c.Free = entries[:step]
 	r.commit(now, c, func(answer error) { err = answer; done(answer) })
-	if err != nil || step == 0 || r.needs.Page == nil { // a refusal comes at once
+	if err != nil || r.needs.Page == nil { // a refusal comes at once
 		return
 	}
-	if r.needs.Page.Freed(now, c.Free); step < len(entries) {
+	if step > 0 {
+		r.needs.Page.Freed(now, c.Free)
+	}
+	if step < len(entries) {
 		if r.needs.Page.Postponed(now); r.needs.Unfinished != nil {
 			r.needs.Unfinished()
 		}

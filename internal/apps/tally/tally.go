@@ -38,6 +38,9 @@ const (
 	longestAnswer = 3 * mail.MaxChoice
 )
 
+// ErrBehind says that slow reads have used up the event. The same call in a later one goes on from there.
+var ErrBehind = errors.New("the answers are still being counted")
+
 // A Counter belongs to one boot of a node. Its zero value is ready.
 type Counter struct {
 	term    string
@@ -141,6 +144,8 @@ func (c *Counter) count(n *node.Node, now time.Duration, questions mail.Question
 		}
 		if c.cursor = next; len(messages) == 0 {
 			return nil
+		} else if n.Overdue() {
+			return ErrBehind
 		}
 	}
 }
@@ -161,8 +166,9 @@ func (c *Counter) Count(n *node.Node, now time.Duration, freeing []mail.Entry) e
 	if len(questions) == 0 && !n.MayLackAlerts() {
 		return nil
 	}
-	// After a restart the newest mail may not be shown yet, which need not keep the rest from being freed.
-	if err := c.count(n, now, questions); err != nil && !(errors.Is(err, maillog.ErrUnsure) && c.hasRead(n, now, freeing)) {
+	// Mail that is not yet read, or not yet shown after a restart, need not keep the rest from being freed.
+	err := c.count(n, now, questions)
+	if partly := errors.Is(err, maillog.ErrUnsure) || err == ErrBehind; err != nil && !(partly && c.hasRead(n, now, freeing)) {
 		return err
 	}
 	return c.save(n, now, questions)
