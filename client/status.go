@@ -74,7 +74,7 @@ type MailStatus struct {
 	OldestS      float64  `json:"oldest_s"` // the age of the oldest pending message
 	OldestIs     Accuracy `json:"oldest_is,omitempty"`
 	Failed       uint64   `json:"failed"`     // messages that ran out of time or were cancelled; some may yet prove delivered
-	FailedTo     string   `json:"failed_to"`  // the destination of the latest of those
+	FailedTo     string   `json:"failed_to"`  // the destination of the latest of those, or empty if a person wrote it
 	Unread       int      `json:"unread"`     // in the inbox and not acknowledged
 	InboxUsed    float64  `json:"inbox_used"` // the share of its room that those take; at 1, senders wait
 	KeptBytes    int      `json:"kept_bytes"` // held for friends

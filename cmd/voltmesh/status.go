@@ -62,7 +62,7 @@ func sayStatus(s client.Status) error {
 		rows = append(rows, fmt.Sprintf("waiting\tthe oldest for %s: see \"voltmesh outbox\"", ratedAge(s.Mail.OldestS, s.Mail.OldestIs)))
 	}
 	if s.Mail.Failed > 0 {
-		rows = append(rows, fmt.Sprintf("failed\t%d ran out of time or were cancelled since the start, the latest to %s", s.Mail.Failed, s.Mail.FailedTo))
+		rows = append(rows, fmt.Sprintf("failed\t%d ran out of time or were cancelled since the start, the latest to %s", s.Mail.Failed, cmp.Or(s.Mail.FailedTo, "a person's addressee")))
 	}
 	for _, h := range s.Mail.HeldUp[:min(len(s.Mail.HeldUp), mostHeldUp)] {
 		rows = append(rows, fmt.Sprintf("held up\t%s, for %s: %s", h.From, age(h.WaitedS), holdUps[h.Cause]))

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"log"
 	"slices"
@@ -74,7 +75,7 @@ func (w *warningLog) update(now time.Duration, warnings []client.Warning) {
 // failures writes one line for all the messages that have failed since the last.
 func (w *warningLog) failures(m mail.Status) {
 	if m.Failed > w.failed {
-		w.log.Printf("sent messages that ran out of time or were cancelled: %d more, the latest to %s", m.Failed-w.failed, m.FailedTo)
+		w.log.Printf("sent messages that ran out of time or were cancelled: %d more, the latest to %s", m.Failed-w.failed, cmp.Or(m.FailedTo, "a person's addressee"))
 	}
 	w.failed = m.Failed
 }

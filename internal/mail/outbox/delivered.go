@@ -64,7 +64,7 @@ func (s *settlement) mayBeAtAFriend(m *message) bool {
 func (s *settlement) finish(now time.Duration, m *message, verdict letter.Verdict) {
 	o := s.o
 	if m.lapse == nil && verdict != letter.Taken {
-		o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, cmp.Or(m.role, m.to.name)
+		o.countFailure(now, m)
 	}
 	// A replayed letter that is unknown may have been abandoned, and the track that said so may not have been stored.
 	if verdict == letter.Taken || m.left && (plain(verdict) == abandoned || verdict == letter.Unknown && o.history.replayed(m)) {

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -27,12 +28,25 @@ func (o *Outbox) tellScribe(now time.Duration, m *message) {
 	if o.Scribe == nil || m.unsettled == nil || m.due == 0 {
 		return
 	}
-	w, author := o.describe(now, m, o.reporter.outcome(m, finals)), mail.OwnTray
+	w := o.describe(now, m, o.reporter.outcome(m, finals))
+	o.Scribe.Settled(now, o.authorOf(now, m), &w)
+}
+
+// authorOf is for a letter that is not filed.
+func (o *Outbox) authorOf(now time.Duration, m *message) mail.Tray {
 	// The log keeps no trailer of a failed letter. Its tag then names its author, or a random tray if it is the owner's.
-	if tray := m.tag.Author(); m.trailer.Fields().FromPerson != "" || m.trailer == "" && tray.Personal() && o.Scribe.IsAuthor(now, tray) {
-		author = tray
+	tray := m.tag.Author()
+	if m.trailer.Fields().FromPerson != "" || m.trailer == "" && tray.Personal() && o.Scribe != nil && o.Scribe.IsAuthor(now, tray) {
+		return tray
 	}
-	o.Scribe.Settled(now, author, &w)
+	return mail.OwnTray
+}
+
+// countFailure names no destination of a person's letter, since any token with metrics can read the counts.
+func (o *Outbox) countFailure(now time.Duration, m *message) {
+	if o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, ""; m.unsettled != nil && !o.authorOf(now, m).Personal() {
+		o.Counts.FailedTo = cmp.Or(m.role, m.to.name)
+	}
 }
 
 // tellScribeOfOwn is for a letter to the node itself.

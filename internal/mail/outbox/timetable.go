@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"time"
 
 	"harborline.example/voltmesh/internal/mail"
@@ -73,7 +72,7 @@ func (t *timetable) lapse(now time.Duration, m *message) {
 	o.ledger.putLapse(-1, m.number, m.lapse)
 	t.overdue.Set(m, m.rank())
 	if m.final == nil {
-		o.Counts.Failed, o.Counts.FailedTo = o.Counts.Failed+1, cmp.Or(m.role, m.to.name)
+		o.countFailure(now, m)
 		o.live, m.cost = o.live-m.stored(), m.cost-m.stored()
 		if m.cancelledBy.None() {
 			t.stopSending(now, m)
