@@ -58,11 +58,12 @@ func (s *shelf) relabel(l label) {
 	s.unsaved = true
 }
 
-// moveUp takes a write that has succeeded. Later ones may have waited for it, so their time begins again.
-func (k *Keeper) moveUp(ended *write) {
+// MoveUp takes when a write began that has now succeeded, also one to the node's own log. Later ones may have waited
+// for it, so their time begins again.
+func (k *Keeper) MoveUp(began time.Duration) {
 	for _, s := range k.shelves {
-		if w := s.writing; w != nil && !s.hung && w.began > ended.began {
-			w.movedUp = true
+		if w := s.writing; w != nil && !s.hung && w.began > began {
+			w.movedUp, k.due = true, 0
 		}
 	}
 }
