@@ -159,3 +159,24 @@ func TestOnlyAnOwnersTokenThatNobodyCouldOverhearMakesABackup(t *testing.T) {
 	refused(n.page, phoneToken, "has been used without https")
 	eventually(t, "the notes", func() bool { return strings.Count(n.do("status"), "\nbackup ") == 2 })
 }
+
+func TestANewFriendWaitsBehindNoLongListToBeLogged(t *testing.T) {
+	t.Parallel()
+	authority := newAuthority(t)
+	home, harbor, later := enroll(authority, "home"), enroll(authority, "harbor"), enroll(authority, "later")
+	befriend(home, harbor)
+	for _, name := range []string{"ash", "birch", "cedar", "elm"} {
+		befriend(home, enroll(authority, name))
+	}
+	home.start()
+	harbor.start()
+	home.awaitLink(harbor)
+	befriend(home, later)
+	settings, err := folder.Load(home.dir)
+	check(t, err)
+	address := settings.Friends[slices.IndexFunc(settings.Friends, func(f folder.Friend) bool { return f.Certificate.Name == "later" })].Address
+	eventually(t, "the log to have the new friend's entry", func() bool {
+		text, _ := os.ReadFile(filepath.Join(home.dir, home.ownLog()))
+		return strings.Contains(string(text), address)
+	})
+}

@@ -86,6 +86,12 @@ func (d *daemon) logFriends() (wait time.Duration, _ error) {
 		}
 		changed := spare.Changed(logged, configured)
 		pause, most := d.friendsPace(now, len(changed))
+		// A backup is likeliest to lack a new friend, so that waits behind no long list.
+		if fresh := slices.DeleteFunc(slices.Clone(changed), d.friends.hadAtStart); len(fresh) > 0 && most < len(changed) {
+			if soon, some := d.friendsPace(now, len(fresh)); some > 0 {
+				changed, pause, most = fresh, soon, some
+			}
+		}
 		for _, name := range changed {
 			if wait = pause; configured[name] != "" {
 				if most--; most < 0 {

@@ -20,6 +20,8 @@ const (
 	censusShare = 200 // of a slow way
 	// A network that stays small for this long has shrunk.
 	usualMemory = 30 * 24 * time.Hour
+	// That time is saved this often, so restarts do not begin it afresh.
+	smallStep = 6 * time.Hour
 	// A count that has not been renewed for this long says nothing of the present.
 	countLife = 3 * censusGap
 
@@ -49,12 +51,18 @@ type census struct {
 	wholeUntil         time.Duration // a cut that is found by then was seen to begin
 	saved              int           // of Usual
 	recallAt           time.Duration // when that counts
+	smallSteps         int           // for which the network has been small, as saved
+	earlierSteps       int           // those of earlier runs
 }
 
 func (d *Directory) resumeCensus(now time.Duration) {
 	in := wire.NewReader(d.cache.Load(usualFile))
-	if usual := in.Int(largestSize); in.Close() == nil {
-		d.census.saved = usual
+	usual, steps := in.Int(largestSize), 0
+	if in.Len() > 0 {
+		steps = in.Int(int(usualMemory / smallStep))
+	}
+	if c := &d.census; in.Close() == nil {
+		c.saved, c.smallSteps, c.earlierSteps = usual, steps, steps
 	}
 	d.census.recallAt = now + fieldsFill
 }
@@ -98,15 +106,20 @@ func (d *Directory) noteReach(now time.Duration, reached int) {
 	if c.countedAt = now; !c.CutOff() { // if it now is, that most likely began as the fields changed
 		c.CutAt, c.OrEarlier = max(c.changedAt, now-booksFollow), now >= c.wholeUntil
 	}
-	if c.Nodes = reached; reached > c.Usual || now >= c.CutAt+usualMemory {
+	steps := c.earlierSteps + int((now-c.CutAt)/smallStep)
+	recalled := c.recallAt == wire.Never
+	if c.Nodes = reached; reached > c.Usual || steps >= int(usualMemory/smallStep) {
 		c.Usual = reached
+	}
+	if recalled && !c.CutOff() {
+		steps, c.earlierSteps = 0, 0
 	}
 	if !c.CutOff() && 2*reached > c.saved {
 		c.wholeUntil = now + censusGap + booksFollow
 	}
-	if grown := float64(c.Usual) > notableGrowth*float64(c.saved); grown || c.recallAt == wire.Never && c.Usual < c.saved {
-		c.saved = c.Usual
-		d.cache.Save(usualFile, binary.AppendUvarint(nil, uint64(c.saved)))
+	if grown := float64(c.Usual) > notableGrowth*float64(c.saved); grown || recalled && (c.Usual < c.saved || steps != c.smallSteps) {
+		c.saved, c.smallSteps = c.Usual, steps
+		d.cache.Save(usualFile, binary.AppendUvarint(binary.AppendUvarint(nil, uint64(c.saved)), uint64(steps)))
 	}
 }
 
