@@ -16,7 +16,7 @@ That did not start a router that 0.7 had filled: with 33,000 names it was killed
 
 Each start and each status copied the rows of all who had left. Without those copies 24,000 former guests take 24.7 MiB in all, so nothing had to be forgotten. Tombstones and the rows of people and passes may take half of the mail's memory. A guest is added only with room for the tombstones of all who are present, so no removal is refused.
 
-Revocations count in that half, but nothing refuses them or the links that cause them. `token add` and `page` edit the folder, also while the node is off, and do not know its budget. Refusing the trade of a link would lock the owner out. Dropping spent links needs a rule for old copies of the folder. That stays open, with `TestRevocationsStayWithinTheMemory`.
+Revocations count in that half, and [have a bound of their own](bugs/f166-used-links.md).
 
 ## Other growth
 

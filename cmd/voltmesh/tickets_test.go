@@ -1,11 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/host/folder"
 )
 
 func TestAUsedLinkOpensNothingOnAnOldFolderThatIsCatchingUp(t *testing.T) {
@@ -71,4 +75,45 @@ func TestAUsedLinkGetsNoTokenFromAnOldRegisterWhileTheNodeStarts(t *testing.T) {
 		}
 		return status == http.StatusUnauthorized
 	})
+}
+
+func TestARouterThatRevocationsFillRefusesLinksAndTokensButNoRevocation(t *testing.T) {
+	t.Parallel()
+	m := line(t, 2)[0]
+	redeem := func(want, link string) {
+		t.Helper()
+		base, ticket, _ := strings.Cut(link, "#token=")
+		expectCurl(t, want, "-X", "POST", "--oauth2-bearer", ticket, "-H", "Idempotency-Key: the claim of a browser", base+"v1/redeem")
+	}
+	restart := func(memory string) {
+		m.start("env", "GOMEMLIMIT="+memory)
+		eventually(t, "the start", func() bool { return m.status().Mail.CaughtUp })
+		check(t, m.api.Reload(t.Context())) // saves the register
+	}
+	phone, used := m.do("token", "add", "phone", "--can", "metrics"), m.do("page")
+	redeem("200", used)
+	m.kill()
+	register := filepath.Join(m.dir, "revocations")
+	text, err := os.ReadFile(register)
+	check(t, err)
+	var earlier []byte
+	for i := range 8192 {
+		earlier = fmt.Appendf(earlier, "%016x 1 -\n", i+1)
+	}
+	check(t, os.WriteFile(register, append(earlier, text...), 0o600))
+
+	restart("26MiB")
+	redeem("409", m.do("page"))
+	redeem("200", used)
+	if _, err := folder.AddToken(m.dir, "tablet", access.All); err == nil {
+		t.Error("a token was added")
+	}
+	m.do("token", "revoke", "phone")
+	base, _, _ := strings.Cut(used, "#")
+	expectCurl(t, "401", "--oauth2-bearer", phone, base+"v1/status")
+
+	m.kill()
+	restart("64MiB")
+	redeem("200", m.do("page"))
+	m.do("token", "add", "tablet", "--can", "metrics")
 }

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/access/register"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/invite"
 	"harborline.example/voltmesh/internal/apps/mute"
@@ -43,6 +44,7 @@ var causes = []struct {
 	{readers.ErrNoSuchReader, http.StatusNotFound, "no_such_reader", 0},
 	{mail.ErrNoSuchPerson, http.StatusBadRequest, "no_such_person", 0},
 	{mail.ErrNotAdded, http.StatusConflict, "not_added", 0},
+	{register.ErrFull, http.StatusConflict, "not_added", 0},
 	{mute.ErrNoRoom, http.StatusConflict, "not_added", 0},
 	{readers.ErrNoRoom, http.StatusConflict, "not_added", 0},
 	{mail.ErrNoSuchAlert, http.StatusNotFound, "no_such_id", 0},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/access/register"
 	"harborline.example/voltmesh/internal/api"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/mail"
@@ -32,11 +33,18 @@ func (d *daemon) Spent(ticket access.Ticket) (spent bool, err error) {
 
 // Spend answers once the folder or the log has the trade. If both refuse it, the next process would trade the ticket again.
 // The owner then needs the page most of all, and has it by her token.
-func (d *daemon) Spend(ctx context.Context, ticket access.Ticket, claim string) (allowed bool, _ error) {
-	if !d.locked(func() { allowed = d.passes.register.Spend(ticket, claim); d.enforce() }) {
-		return false, api.ErrStopping
-	} else if !allowed {
-		return false, nil
+func (d *daemon) Spend(ctx context.Context, ticket access.Ticket, claim string) (allowed bool, err error) {
+	err = api.ErrStopping
+	d.locked(func() {
+		if passes := d.passes.register; passes.Full() && !passes.Revoked(ticket.Pass()) {
+			err = register.ErrFull
+		} else {
+			allowed, err = passes.Spend(ticket, claim), nil
+			d.enforce()
+		}
+	})
+	if !allowed {
+		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, folder.HangsAfter)
 	defer cancel()

@@ -7,6 +7,7 @@
 package register
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -19,6 +20,16 @@ import (
 // unlisted stands for the passes that left the folder before it had a register. Once it is revoked, the log lists all that
 // are in force, and so can refuse any other that an early copy brings.
 const unlisted access.Pass = 0
+
+const (
+	// passCost is about the memory that a pass takes for good, here and in the node's tables.
+	passCost = 512
+	// fullLine ends the file of a full register, for commands that do not know the node's memory.
+	fullLine = "# full\n"
+)
+
+// ErrFull refuses what would need a further revocation. One that is due never fails.
+var ErrFull = errors.New("used links and revoked tokens fill the node's memory: give it more and restart it, or use a token that it has, such as the one in its file api.token")
 
 // An origin says how a pass came into this folder.
 type origin uint8
@@ -45,6 +56,8 @@ type Folder struct {
 
 // A Register belongs to one process. It must see the folder before all else.
 type Register struct {
+	Memory int64 // for all passes, or 0 for no limit
+
 	entries map[access.Pass]entry
 	origins map[access.Pass]origin
 	latest  map[string]access.Pass // by label, the last that this process has seen issued
@@ -131,6 +144,12 @@ func (r *Register) Revoke(pass access.Pass) {
 // Revoked reports whether a pass is void, though the folder may have it.
 func (r *Register) Revoked(pass access.Pass) bool { return r.entries[pass].revoked }
 
+// Full reports whether no token may be added, and no new ticket traded.
+func (r *Register) Full() bool { return r.Memory > 0 && int64(len(r.entries))*passCost >= r.Memory }
+
+// SaysFull is Full for the register that wrote a file.
+func SaysFull(text string) bool { return strings.Contains(text, fullLine) }
+
 // Spend reports whether a ticket may be traded, and revokes it. A browser whose answer was lost asks again with the same claim.
 func (r *Register) Spend(t access.Ticket, claim string) (allowed bool) {
 	if allowed = !r.Revoked(t.Pass()) || r.Revoked(t.Claimed(claim)); allowed {
@@ -165,6 +184,9 @@ func (r *Register) Text() (_ string, ok bool) {
 		if e.revoked || from != elsewhere {
 			text.WriteString(e.line(pass))
 		}
+	}
+	if r.Full() {
+		text.WriteString(fullLine)
 	}
 	return text.String(), r.loaded
 }

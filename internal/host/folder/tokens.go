@@ -106,9 +106,12 @@ func AddToken(dir, label string, rights access.Rights) (secret string, err error
 		if _, err := os.Stat(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
 			return noNode(dir)
 		}
+		passes, _ := Register(dir).read() // one that cannot be read is no reason to lock the owner out
 		switch labels, err := tokenLabels(dir); {
 		case err != nil:
 			return err
+		case register.SaysFull(string(passes)):
+			return register.ErrFull
 		case slices.Contains(labels, label):
 			return fmt.Errorf("there is already a token called %s: revoke it first, or choose another label", label)
 		case len(labels) >= MaxTokens:
