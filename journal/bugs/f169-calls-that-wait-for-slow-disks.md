@@ -10,5 +10,22 @@
 
 **Cost.** Such a call takes about 4 s with syncs of 2 s. On a disk that has just begun to hang, its 503 comes after up to 20 s. A catch-up on a slow disk holds 1 MiB more in memory.
 
-**Still open.** The catch-up misses its script's 45 s. Each segment of 256 KiB costs two syncs in a row, since its name proves that the earlier ones are whole. Letting 2 MiB wait gave 57 s, and was not kept, for the sake of small routers.
-Larger segments would not fit the reserve that carries a trim over one. The row's fourth script, on earlier alerts, is not about disks and was not looked at.
+## The catch-up again
+
+It still missed its script's 45 s. A trace showed 38 segments at two syncs each, five syncs of the reserve for each probe for a quota, and every other commit with a single photo.
+
+| Change | 9 MB with syncs of 0.5 s | Test |
+|---|---|---|
+| None | 59.8, 60.8 s | |
+| A new segment and its name are synced side by side, and a reserve that shrinks on a disk with room is not synced | 41.3, 41.9 | The script, `TestAGrowingLogSyncsNoReserve` |
+| And a write waits up to an eighth of its time for what is being fetched | 39.1, 39.5, 40.5 | `TestACatchUpGivesASlowDiskNoWriteForItsFirstPhotoAlone`: 22 writes, and 32 without |
+
+`strace` lets syncs overlap freely. A disk that makes one at a time gains only as far as the kernel merges the two flushes, and from the reserve's syncs.
+What is left is one sync for each segment (19 s), two more for each commit, and 9 s to open and to end. Syncing a commit's segments together would need a format in which a name proves nothing of the earlier ones.
+Letting 2 MiB wait gave 3 s, and was not kept, for the sake of small routers. Larger segments would not fit the reserve that carries a trim over one.
+
+## Earlier alerts
+
+`urgent_alert_waits_for_the_absent_names_of_earlier_alerts`: the lists of nine alerts were polled in equal turns, so the last home had the urgent one after 67 s.
+The newest urgent list now has every other poll, and that took 15 s. Other lists then take up to twice as long. Giving it every poll was not built: a name that stalls has its list polled without end.
+The test is `TestTheNewestUrgentRosterHasEveryOtherPoll`.
