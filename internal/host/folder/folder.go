@@ -33,6 +33,8 @@ const (
 	RestoredFile = "restored"
 	// restoredText is in that file. The releases that kept no [Register] left it empty.
 	restoredText = "\n"
+	// FolderOnlyText is there instead if a service has found the folder put back, and nobody has restored the node.
+	FolderOnlyText = "folder\n"
 	// VouchedFile is the owner's word that a data/ of an early release, which names nobody, is this node's. It is removed
 	// once data/ has that name.
 	VouchedFile = "data-is-mine"

@@ -35,9 +35,12 @@ func TestAStoreOnItsOwnDiskOutlivesItsFolder(t *testing.T) {
 		}
 		r := start(t, node)
 		must(t, r.do(disk.Own, disk.Write{Append: [][]byte{{1}}}))
-		must(t, os.WriteFile(filepath.Join(node, folder.RestoredFile), nil, 0o600))
-		if origin := r.reopen().Origin(); !origin.Restored || origin.Whole != ownDisk {
-			t.Errorf("own disk %v: %+v", ownDisk, origin)
+		for _, text := range []string{folder.FolderOnlyText, "\n"} {
+			must(t, os.WriteFile(filepath.Join(node, folder.RestoredFile), []byte(text), 0o600))
+			if origin := r.reopen().Origin(); !origin.Restored || origin.Whole != (ownDisk && text == folder.FolderOnlyText) {
+				t.Errorf("own disk %v, sign %q: %+v", ownDisk, text, origin)
+			}
+			must(t, r.do(disk.Own, disk.Write{Append: [][]byte{{2}}}))
 		}
 	}
 }

@@ -119,7 +119,8 @@ func (v *survey) judge() cause {
 func (v *survey) outlivedFolder() bool {
 	unsigned := *v
 	unsigned.signs = nil
-	return unsigned.judge() == trusted && v.damage == "" && v.marked() && v.header.file != fileID{} && folder.DataIsMounted(v.node)
+	sign, _ := os.ReadFile(filepath.Join(v.node, folder.RestoredFile))
+	return string(sign) == folder.FolderOnlyText && unsigned.judge() == trusted && v.damage == "" && v.marked() && v.header.file != fileID{} && folder.DataIsMounted(v.node)
 }
 
 // findSigns heeds a restore even in a read-only folder. The store's stamp then shows that it has done so once.

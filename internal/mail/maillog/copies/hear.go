@@ -100,6 +100,9 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	f.undecided = len(m.Unsynced) > 0 && !f.knownIn(m.Life)
 	g.friends.noteAnswer(now, f, m)
 	if c := g.catchUp; c != nil {
+		if g.doubtCopy(now, m) {
+			return
+		}
 		if g.barUnlessCarried(f, m, c.heldBy(f, m, held), err == nil); g.HalfOpen() {
 			g.hearHalf(f, m)
 		}
@@ -121,7 +124,6 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 func (g *Guard) hearForCatchUp(f *friend, m *keeper.Message, held past.Term, genuine bool) bool {
 	c := g.catchUp
 	g.noteParting(f, m)
-	g.doubtCopy(m)
 	g.passTrimmed(m)
 	c.Blind = c.Blind || g.secrets.departed(m.Friends)
 	g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)

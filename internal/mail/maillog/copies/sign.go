@@ -107,6 +107,4 @@ func (g *Guard) closeAtBoot(now time.Duration, cause string) {
 }
 
 // Restored reports whether the node is catching up with settings that may lack a friend, also since an earlier boot.
-func (g *Guard) Restored() bool {
-	return g.CatchingUp() && g.state.Began(local.Restored) && !g.state.Began(local.MovedWhole)
-}
+func (g *Guard) Restored() bool { return g.CatchingUp() && g.state.Began(local.Restored) }

@@ -1,0 +1,17 @@
+# A restore trusted an old data disk
+
+**Found by** a tester, on real processes, in three forms. Version 0.7 has them too.
+
+**How it showed.** A node has a disk of its own at `data/`. A spare takes over, and is ruined in its turn. The owner restores the backup on the first machine. That node then called a letter `expired` which the spare had read, or sent one that the spare had cancelled. And a router whose older folder was put back beside its sound stick dropped its newer friends and forwards with no warning.
+
+**Cause.** [An earlier fix](f104-firmware-upgrade-begins-an-era.md) takes such a store for whole if it is the very files that the folder last saw. That shows neither that the node has not run elsewhere, nor that the settings are the latest.
+
+**Fix.**
+
+- Only the sign of OpenWrt's service, `echo folder > restored`, leaves the store out of the doubt. `restore` and a plain `echo > restored` never do.
+- Any disk that seemed whole begins its catch-up afresh as a restore, once a friend shows that the node has run without it. That holds for a moved `data/` too.
+- A restored folder gets its later friends back from the log, whatever the store is.
+
+**Cost.** After `restore` beside a sound data disk, mail that was under way can be `unknown`, as after any other restore.
+
+**Tests.** `TestAStoreOnItsOwnDiskOutlivesItsFolder`, and the scripts `restore_on_an_old_data_disk_calls_a_read_letter_expired` (with `:service`), `restore_on_an_old_data_disk_undoes_a_cancel` and `older_folder_beside_a_sound_stick_drops_a_friend`.
