@@ -9,7 +9,7 @@ A log of every packet on the radios of a simulated hurricane showed tries of abs
 
 - **One landmark asks, once.** A stub's nodes all begin with the same landmark. An absent name is left to polls.
 - **A ration** of a twenty-fifth of the link pays for questions, and one that finds its name is refunded. A name that it has no room for is taken for absent, and polled first. Askers that wait for few names have a reserve.
-- **One pool of polls** takes those of all the stub's nodes, in another twenty-fifth. A poll stands at its holder for 25 s, so one in 20 s does what one in 6 s did not.
+- **One pool of polls** takes those of all the stub's nodes, in another twenty-fifth. A poll stands at its holder, so one in 20 s does what one in 6 s did not. [A name's first poll](bugs/a-hamlets-long-list-took-minutes.md) has a ration of its own.
 - **Senders** leave a silent name alone while it is absent beyond a gate. A call of a lost friend even waits for the look-up.
 - **The outer gate** looks up a home that leaves three packets unanswered, and drops its packets while it is absent. That covers older senders, and those that cannot tell that the way is thin.
 
@@ -39,7 +39,7 @@ A radio of 3 kbit/s pays the same bytes as one of 10. Among 40,000, a quarter of
 
 ## Costs
 
-- A node that waits for hundreds of absent names needs 5 to 10 s for a text to a new name. One that it writes in the same burst can wait for minutes.
+- A node that waits for hundreds of absent names needs 5 to 10 s for a text to a new name.
 - A name that is up and wrongly unlisted gets mail across a gate only from a sender's one try in two minutes. A stale page once cost a letter 56 s that way.
 - An exit of 0.7 lets no poll stand, so a return is noticed after up to 20 s, where it was about 7 (reasoned).
 

@@ -12,7 +12,7 @@ import (
 
 // A stub's landmark decides what its nodes' questions cost the gate. It asks an exit about a name once. One that is absent
 // is left to polls from then on, and so is one that the ration has no room for. A question that finds its name present is
-// refunded. So names that are off take two small shares of the link, however many nodes wait for however many.
+// refunded. So names that are off take small shares of the link, however many nodes wait for however many.
 const (
 	questionBytes = 250 // of an answer with a record
 	// The ration holds this much of the link's time for each precedence, so no asker uses up what is left for those above it.
@@ -43,6 +43,7 @@ const (
 // abroad is what an agent needs only in a stub.
 type abroad struct {
 	questions, window relay.Bucket
+	unheard           unheard
 
 	foremost  []wire.ID // to be polled first: the ration had no room for them, or their askers wait for few
 	listed    []wire.ID // by a poll, and not yet asked for
@@ -76,8 +77,12 @@ func (a *agent) inquireAbroad(now time.Duration, id wire.ID, q *inquiry, asker w
 	q.asker = 0 // this name does not count
 	q.asker, q.precedence = asker, a.precedenceOf(asker, flags)
 	cost := a.airtime(a.world.Exit, questionBytes)
-	if burst := int(time.Duration(q.precedence+1) * precedenceBurst / cost); a.questions.Take(now, 1, max(burst, int(q.precedence)+1), cost*stubPollShare) == 0 {
+	burst := max(int(time.Duration(q.precedence+1)*precedenceBurst/cost), int(q.precedence)+1)
+	paid := a.questions.Take(now, 1, burst, cost*stubPollShare) == 0
+	if paid {
 		q.paid += cost * stubPollShare
+	}
+	if paid || a.unheard.lists(id) { // it will most likely earn the refund
 		if flags&onlyIfKnown != 0 {
 			flags |= holdsUp
 		}
@@ -114,6 +119,9 @@ func (a *agent) hearListedAbroad(now time.Duration, holder wire.ID, ids []wire.I
 		return
 	}
 	a.lineUp(now, holder, ids)
+	if len(a.pollers) > 0 {
+		a.unheard.list(ids)
+	}
 	for _, poller := range slices.Sorted(maps.Keys(a.pollers)) {
 		if now >= a.pollers[poller] {
 			delete(a.pollers, poller)
@@ -141,22 +149,14 @@ func (a *agent) pool(now time.Duration, poller wire.ID, ids []wire.ID) {
 	if _, known := a.pollers[poller]; poller != a.id && (known || len(a.pollers) < mostOnRoll) {
 		a.pollers[poller] = now + pollAgainAfter
 	}
-	a.addUnpolled(ids)
+	a.unpolled = unite(a.unpolled, ids)
+	a.unheard.add(now, ids)
 	a.pollAt, a.dueAt = now, min(a.dueAt, now)
-}
-
-func (a *agent) addUnpolled(ids []wire.ID) {
-	slices.Sort(ids)
-	for _, id := range ids[:min(len(ids), mostUnpolled-len(a.unpolled))] {
-		a.unpolled = append(a.unpolled, firstWith(prefixOf(id)))
-	}
-	slices.Sort(a.unpolled)
-	a.unpolled = slices.Compact(a.unpolled)
 }
 
 // pollAbroad is poll in a stub. It returns when it has more to do.
 func (a *agent) pollAbroad(now time.Duration) time.Duration {
-	due := a.askListed(now)
+	due := min(a.askListed(now), a.pollUnheard(now))
 	if a.roundAt == 0 { // the exit that was asked tells of a return until then
 		a.roundAt = now + stubPollGap
 	}
@@ -168,17 +168,23 @@ func (a *agent) pollAbroad(now time.Duration) time.Duration {
 		}
 	}
 	if len(a.unpolled)+len(a.foremost) > 0 && now >= a.restUntil {
-		ids := a.nextAbroad()
-		m := pollOf(ids, stands)
-		if holder := a.holder(ids[0], a.rounds); holder != 0 { // a packet costs as much as twenty names, so the exit passes on those of other groups
-			a.ask(now, holder, m)
-		}
-		a.rounds, a.restUntil = a.rounds+1, now+a.pollTime(a.world.Exit, len(m.body)+pollOverhead)
+		a.restUntil = now + a.pollTime(a.world.Exit, a.sendAbroad(now, a.nextAbroad()))
 	}
 	if len(a.unpolled)+len(a.foremost) > 0 {
 		due = min(due, a.restUntil)
 	}
 	return min(due, a.roundAt)
+}
+
+// sendAbroad polls sorted IDs, and returns the bytes. A packet costs as much as twenty names, so the exit passes on those of other groups.
+func (a *agent) sendAbroad(now time.Duration, ids []wire.ID) int {
+	m := pollOf(ids, stands)
+	if holder := a.holder(ids[0], a.rounds); holder != 0 {
+		a.ask(now, holder, m)
+		a.unheard.notePoll(ids)
+	}
+	a.rounds++
+	return len(m.body) + pollOverhead
 }
 
 // beginRound puts the names of those who wait for few ahead of the others, whose round may take minutes.
@@ -188,7 +194,7 @@ func (a *agent) beginRound() {
 		waits[a.inquiries[id].asker]++
 	}
 	slices.Sort(absent)
-	a.addUnpolled(slices.DeleteFunc(absent, func(id wire.ID) bool {
+	a.unpolled = unite(a.unpolled, slices.DeleteFunc(absent, func(id wire.ID) bool {
 		q := a.inquiries[id]
 		if waits[q.asker] >= heavyAsker {
 			return false

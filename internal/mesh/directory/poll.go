@@ -68,6 +68,9 @@ func (c *clerk) hearPoll(now time.Duration, from relay.Address, m message) bool 
 		}
 	}
 	c.agent.passPoll(now, from, others, m.number&stands)
+	if c.inStub() {
+		listed = c.agent.unheard.listedAmong(prefixes)
+	}
 	for _, p := range c.pages {
 		if c.inReach(p.landmark) {
 			listed = append(listed, p.presentAmong(prefixes)...)

@@ -175,18 +175,23 @@ func (w *watch) pollRoster(now time.Duration, r *watched) {
 		}
 		ids, r.from = append(ids, id), id+1
 	}
-	w.pollWatched(now, ids)
+	w.pollWatched(now, ids, r.first)
 }
 
-// pollWatched takes sorted IDs. It asks holders, so that each poll has one answer.
-func (w *watch) pollWatched(now time.Duration, ids []wire.ID) {
+// pollWatched takes sorted IDs. It asks holders, so that each poll has one answer. A stub's landmark rations what goes on
+// to an exit, so only later rounds keep to that pace.
+func (w *watch) pollWatched(now time.Duration, ids []wire.ID, first bool) {
 	for at := now; len(ids) > 0 && w.landmark != 0; {
 		some := nextPolled(&ids, w.grouping.depth)
 		holder, m := w.landmark, pollOf(some, wantsAnswer)
 		if g := w.groupOf(some[0]); !g.heldBy(holder) && !w.inStub() { // there the landmark pools them
 			holder = cmp.Or(w.inTurn(w.anchoring.allHolders(g), w.rounds), holder)
 		}
-		at += w.pollTime(holder, len(m.body)+2*pollOverhead)
+		if bytes := len(m.body) + 2*pollOverhead; first {
+			at += w.airtime(holder, bytes*pollShare)
+		} else {
+			at += w.pollTime(holder, bytes)
+		}
 		w.sent, w.pollAt = w.sent+1, at
 		w.anchoring.ask(now, holder, m)
 	}
@@ -222,7 +227,7 @@ func (w *watch) hearListed(now time.Duration, landmark wire.ID, count uint64, id
 				w.pollAfresh()
 			}
 			slices.Sort(ids)
-			w.pollWatched(now, slices.DeleteFunc(ids, w.ignores))
+			w.pollWatched(now, slices.DeleteFunc(ids, w.ignores), false)
 			return
 		}
 	}

@@ -8,9 +8,9 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A stub can afford few polls. So each stands until the next is due, and its holder tells of a name as soon as that is listed.
+// A stub can afford few polls. A round of many names takes minutes. So each poll stands for long, and its holder tells of a name as soon as that is listed.
 const (
-	standsFor      = stubPollGap + gatePatience
+	standsFor      = 10 * time.Minute
 	mostStanding   = 256
 	mostToldInFull = 8 // names that return together
 )

@@ -1,12 +1,14 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/node"
 )
 
 // expectSpareRadio runs for a span, in which neither direction may carry more than that share of its rate.
@@ -38,7 +40,9 @@ func TestMailForThousandsOfAbsentNamesTakesLittleOfAHamletsRadio(t *testing.T) {
 		}
 		s.Run(5 * time.Second)
 		expectLetter(t, s.Network, "h7", "m77", 10*time.Second)
-		s.expectSpareRadio(time.Minute, 0.12)
+		const list = 2400 * 3.0 / (radioKbitPerS * 125 * 60) // each name crosses once at first, or one that is on would wait for minutes
+		s.expectSpareRadio(time.Minute, 0.06+list)
+		s.expectSpareRadio(4*time.Minute, 0.08)
 		expectLetter(t, s.Network, "h2", "m78", promised)
 		s.exchange("h", "m", 20*time.Second)
 		s.Start("m111")
@@ -99,5 +103,58 @@ func TestMailFromAHamletForKnownNamesThatAreOffTakesLittleOfItsRadio(t *testing.
 		s.Run(time.Minute)
 		s.expectSpareRadio(4*time.Minute, 0.08)
 		expectLetter(t, s.Network, "h2", "m78", 6*time.Second)
+	})
+}
+
+func TestAHamletsLongListReachesThoseWhoAreOnOrComeBack(t *testing.T) {
+	t.Run("an alert", func(t *testing.T) {
+		expectALongListToCross(t, func(s *shore, names []identity.Name) {
+			s.Do("h5", func(n *node.Node, now time.Duration) {
+				n.StartAlert(now, mail.Alert{ID: "flood", Key: "flood", Body: []byte("flood"), Deadline: time.Hour, Names: names}, func(_ mail.AlertState, err error) {
+					if err != nil {
+						s.t.Error(err)
+					}
+				})
+			})
+		})
+	})
+	t.Run("letters", func(t *testing.T) {
+		expectALongListToCross(t, func(s *shore, names []identity.Name) {
+			for _, name := range names {
+				s.write("h5", name)
+			}
+		})
+	})
+}
+
+func expectALongListToCross(t *testing.T, send func(*shore, []identity.Name)) {
+	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
+		on, off := []identity.Name{"m33", "m71", "m108", "m140"}, []identity.Name{"m55", "m93", "m111", "m162"}
+		s := newShore(t, options, nil)
+		s.loseFibre()
+		for _, name := range off {
+			s.Kill(name)
+		}
+		s.Run(time.Minute)
+		var names []identity.Name
+		for i := range 1500 {
+			if names = append(names, nameOf("nobody", i)); i%400 == 250 {
+				names = append(names, on[i/400], off[i/400])
+			}
+		}
+		send(s, names)
+		expectAll := func(names []identity.Name, what string) {
+			began, lacks := s.Now(), func(name identity.Name) bool { return len(s.Inbox(name)) == 0 }
+			if !s.RunUntil(promised, func() bool { return !slices.ContainsFunc(names, lacks) }) {
+				t.Errorf("a name that %s still waits", what)
+			}
+			t.Logf("the last name that %s took %v", what, s.Now()-began)
+		}
+		expectAll(on, "is on")
+		s.Run(3 * time.Minute)
+		for _, name := range off {
+			s.Start(name)
+		}
+		expectAll(off, "is back")
 	})
 }
