@@ -12,6 +12,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/host/folder"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/mail"
 )
 
 // personal lets a command that is online act on one person's mail.
@@ -89,7 +90,7 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 		if err != nil {
 			return err
 		}
-		person, err := awakePerson(ctx, c, string(name), me.Partial)
+		person, err := awakePerson(ctx, c, string(name), folder.LastHolder(dir, name)&^mail.OnLoan, me.Partial)
 		if err != nil {
 			return err
 		}
@@ -103,12 +104,13 @@ func personTokenCommand(use, short string, first func(context.Context, *client.C
 	return cmd
 }
 
-// awakePerson renews one who is dormant, or of whom a half-open node has only the token.
-func awakePerson(ctx context.Context, c *client.Client, name string, halfOpen bool) (client.Person, error) {
+// awakePerson renews one who is dormant, or of whom a half-open node has only the token. So it does if the name's last token
+// is another's than the listed person's, as the node may have lost that the name passed on.
+func awakePerson(ctx context.Context, c *client.Client, name string, lastToken mail.Tray, halfOpen bool) (client.Person, error) {
 	people, err := peopleOf(ctx, c)
 	i := slices.IndexFunc(people, func(p client.Person) bool { return p.Name == name })
 	switch {
-	case i >= 0 && !people[i].Dormant:
+	case i >= 0 && !people[i].Dormant && (lastToken == 0 || people[i].ID == fmt.Sprintf("%x", lastToken)):
 		return people[i], nil
 	case err != nil || i < 0 && !halfOpen:
 		return client.Person{}, cmp.Or(err, fmt.Errorf(`there is no person called %s: see "voltmesh person list"`, name))
@@ -118,7 +120,7 @@ func awakePerson(ctx context.Context, c *client.Client, name string, halfOpen bo
 	} else if err != nil {
 		return client.Person{}, err
 	}
-	return awakePerson(ctx, c, name, false)
+	return awakePerson(ctx, c, name, 0, false)
 }
 
 func showLinks(dir, secret string, withCode bool) error {

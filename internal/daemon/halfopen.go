@@ -21,7 +21,7 @@ func (d *daemon) Pausing() bool { return d.pausing.Load() }
 func (d *daemon) HalfOpenEvents() uint64 { return d.halfOpenEvents.Load() }
 
 func (d *daemon) RenewPerson(name identity.Name) error {
-	holder := mail.Person{Name: string(name), Tray: folder.ProvenHolder(d.options.Dir, name)}
+	holder := mail.Person{Name: string(name), Tray: folder.LastHolder(d.options.Dir, name)}
 	return d.change(func(now time.Duration, done func(error)) { d.node.People().RenewHolder(now, holder, done) })
 }
 

@@ -374,6 +374,56 @@ func TestARenewalWithNoProofGivesNoEarlierHoldersMailAfterAGiveUp(t *testing.T) 
 	renewAndGiveUp(t, 0)
 }
 
+// After a reboot her token proves nothing. But the row in hand does not list its tray, and so is the older.
+func TestALaterHoldersTokenKeepsTheLastOnesMailFromHerAfterAGiveUp(t *testing.T) {
+	for name, steps := range map[string]func() guesthouse{
+		"renewed first": func() guesthouse { return renewAndGiveUp(t, laterTray|mail.OnLoan) },
+		"given up first": func() guesthouse {
+			w, _ := loseBesideAStaleFriend(t, 1, passOn)
+			w.givesUp("c1", "c2")
+			w.renew(laterTray | mail.OnLoan)
+			w.deliver("new")
+			return w
+		},
+	} {
+		w := steps()
+		for range 2 {
+			w.has("", "new")
+			w.Do("clinic", func(n *node.Node, now time.Duration) {
+				if _, err := n.People().Find(now, earlierTray.StandInName()); err != nil || n.Tray(earlierTray).Empty() {
+					t.Errorf("%s: the earlier mail has no stand-in: %v", name, err)
+				}
+			})
+			w.restart("clinic")
+			w.becomesWhole()
+		}
+		w.each(w.Start, "c1", "c2")
+		w.Run(2 * resumption)
+		if w.has("", "hers", "new"); w.ana().Tray != laterTray || !w.ana().Successor {
+			t.Errorf("%s: she is %+v", name, w.ana())
+		}
+	}
+}
+
+func TestAnEarlierHoldersTokenTakesNobodysMailAfterAGiveUp(t *testing.T) {
+	for _, halfOpen := range []bool{true, false} {
+		w := guesthouse{halfOpenTowns(t, 1)}
+		w.Kill("c3")
+		w.add(earlierTray)
+		passOn(w)
+		if w.drownClinic("c3"); halfOpen {
+			w.renew(earlierTray | mail.OnLoan)
+		}
+		w.givesUp("c3")
+		w.renew(earlierTray | mail.OnLoan)
+		w.has("", "hers")
+	}
+}
+
+func TestAPersonWhoseRecordIsDarkCanBeRenewedAfterAReboot(t *testing.T) {
+	renewInTheDark(t, earlierTray|mail.OnLoan)
+}
+
 func TestARestoredFoldersTokenProvesNothing(t *testing.T) {
 	w, cursor := loseSoBesideAStaleFriend(t, 1, passOn, func(w guesthouse) { w.RestoreBackup("clinic") })
 	w.renew(earlierTray)

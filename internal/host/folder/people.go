@@ -70,6 +70,19 @@ func ProvenHolder(dir string, name identity.Name) mail.Tray {
 	return token.Tray
 }
 
+// LastHolder is ProvenHolder, or else the tray that the name's token has, with [mail.OnLoan].
+func LastHolder(dir string, name identity.Name) mail.Tray {
+	if tray := ProvenHolder(dir, name); tray != 0 {
+		return tray
+	}
+	text, _ := ReadText(personPath(dir, name))
+	var token access.Token
+	if parseToken(personPath(dir, name), text, &token) != nil {
+		return 0
+	}
+	return token.Tray | mail.OnLoan
+}
+
 // RevokePersonToken removes it, if she has one.
 func RevokePersonToken(dir string, name identity.Name) error {
 	if err := os.Remove(personPath(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -23,11 +23,12 @@ const (
 	given   standing = iota // by Add
 	proven                  // by a renewal, with a proof that the row in hand was the last
 	guessed                 // by one with no proof, so the tray's older mail may be another's
+	traced                  // by one whose token, with no proof, has a later tray than the row in hand
 	standings
 )
 
 // pasts has what each standing lets a half-open node show.
-var pasts = [standings]inbox.Past{given: inbox.NoPast, proven: inbox.OwnPast, guessed: inbox.VeiledPast}
+var pasts = [standings]inbox.Past{given: inbox.NoPast, proven: inbox.OwnPast, guessed: inbox.VeiledPast, traced: inbox.VeiledPast}
 
 // dormant returns those that a half-open node has in hand from before its loss, by name.
 func (p People) dormant(prefix string) (all []tenancy) {
@@ -67,21 +68,28 @@ func (p People) Renew(now time.Duration, name string, done func(error)) {
 	p.RenewHolder(now, mail.Person{Name: name}, done)
 }
 
-// RenewHolder is Renew with the tray that had the name at the loss, or 0 if nothing proves that. Only a proof that agrees with
-// the row in hand gives her any mail that was written before the loss.
+// RenewHolder is Renew with the tray of the name's last token, or 0. That has [mail.OnLoan] unless it is proven to have had the name
+// at the loss. Only a proof that agrees with the row in hand gives her any mail that was written before the loss.
 func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(error)) {
 	p.box.wake()
 	log := p.box.log
 	if log.Guard.Restored() { // a volume's snapshot brings back even the birth times of its files
-		holder.Tray = 0
+		holder.Tray |= mail.OnLoan
 	}
 	t, err := p.lastKnown(now, holder.Name)
+	token := holder.Tray &^ mail.OnLoan
+	later := p.isLater(now, token, t)
+	if token != holder.Tray {
+		holder.Tray = 0
+	}
 	_, awake := p.Find(now, holder.Name)
 	sinceLoss := p.passedOn(now, log.InEraFor(now)) // a later letter is surely for her
 	switch {
-	case err != nil, !log.HalfOpen():
+	case err != nil, !log.HalfOpen() && (!later || awake != nil || t.at.Term >= log.Era()):
 		done(awake)
 		return
+	case !log.HalfOpen(): // her row is lost, and the earlier holder's mail gets a stand-in name
+		t = tenancy{Person: mail.Person{Name: t.Name, Tray: token}, passing: sinceLoss, standing: proven, left: t.left}
 	case awake == nil: // a repeat waits for the copies too
 	case t.Tray.Personal() && t.Tray == holder.Tray && t.standing < guessed:
 		if t.standing = proven; t.since != 0 { // its reading is of the lost clock
@@ -93,6 +101,8 @@ func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(err
 			t = t.ended()
 		}
 		t = tenancy{Person: holder, passing: sinceLoss, standing: guessed, left: t.left}
+	case later && !p.freedSinceLoss(holder.Name):
+		t = tenancy{Person: mail.Person{Name: holder.Name, Tray: token}, passing: sinceLoss, standing: traced, left: t.left}
 	case t.Tray.Personal():
 		t.standing, t.passing = guessed, sinceLoss
 	default:
@@ -101,6 +111,17 @@ func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(err
 	}
 	p.enter(t)
 	p.box.state.Commit(now, t.change(), done)
+	if !log.HalfOpen() {
+		p.settle(now)
+	}
+}
+
+// isLater reports whether a token's tray got a name after its row was written. A row lists the earlier holders, so even a
+// token from an old copy of the folder can show that. One that was lost with earlier history has a stand-in from then.
+func (p People) isLater(now time.Duration, tray mail.Tray, t tenancy) bool {
+	standIn, _ := p.lastKnown(now, tray.StandInName())
+	return tray.Personal() && tray != t.Tray && len(t.left) < mostLeft && !slices.Contains(slices.Concat(t.left, t.joined), tray) &&
+		!p.hasTombstone(tray) && (standIn.Name == "" || standIn.at.Term >= p.box.log.Era())
 }
 
 func (p People) freedSinceLoss(name string) bool {
@@ -137,7 +158,8 @@ func (p People) holder(latest tenancy) tenancy {
 func (p People) overrule(renewal, earlier tenancy) tenancy {
 	tables := p.box.state
 	gone := renewal.Name != renewal.Tray.StandInName() && (tables.HidesOwner(renewal.Tray, state.Beginning) || slices.Contains(earlier.left, renewal.Tray))
-	if !gone && earlier.Tray != renewal.Tray && slices.Contains(renewal.left, earlier.Tray) { // the friend with the later row was given up
+	superseded := slices.Contains(renewal.left, earlier.Tray) || renewal.standing == traced && earlier.Tray.Personal() && earlier.at.Term < p.box.log.Era()
+	if !gone && earlier.Tray != renewal.Tray && superseded { // the friend with the later row was given up
 		renewal.standing = proven
 		return renewal
 	}
