@@ -288,6 +288,25 @@ func TestNoLetterIsDeliveredThatItsPersonCannotSee(t *testing.T) {
 	}
 }
 
+// One of her readers has had the earlier letter, and its cursor lets the sender in.
+func TestARenewedPersonsSecondReaderGetsHerMailInOrder(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := guesthouse{halfOpenTowns(t, seed)}
+		w.add(earlierTray)
+		w.become(resumption, "delivered", w.offer("earlier"))
+		first := w.has("", "earlier")
+		w.drownClinic("c3")
+		w.Run(5 * time.Second)
+		w.renew(0)
+		w.has(first)
+		w.become(resumption, "delivered", w.offer("later"))
+		w.has(first, "later")
+		second := w.has("")
+		w.becomesWhole("c3")
+		w.has(second, "earlier", "later")
+	})
+}
+
 func TestALetterFromBeforeTheLossHoldsUpNoMailForOthers(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		w := guesthouse{halfOpenTowns(t, seed)}
