@@ -148,6 +148,14 @@ func (s *Notices) WouldShutOut(c Certificate, part Decree) bool {
 	return is && s != nil && s.shutsOut(c, append(slices.Clip(s.decrees.withdrawals), w))
 }
 
+// MayShutOut reports whether a decree is a part of a withdrawal that the set lacks, and of the volunteer who has signed the
+// certificate. The other parts may keep that. It does not check the signature.
+func (s *Notices) MayShutOut(c Certificate, part Decree) bool {
+	return s != nil && s.LacksPart(part) && !part.Keeps(c) && s.Of(c.Name) == nil && slices.ContainsFunc(s.Delegations(), func(d Delegation) bool {
+		return part.Withdraws(d) && d.Names.Covers(c.Name) && d.Issued(c)
+	})
+}
+
 // PartAgainst returns one that leaves a certificate out, whether or not another withdrawal keeps it.
 func (s *Notices) PartAgainst(c Certificate) (_ Decree, found bool) {
 	for _, d := range s.Decrees() {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,25 @@ func TestAVolunteersHomesAreMembersUntilSheIsWithdrawnWithoutThem(t *testing.T) 
 		if !net.RunUntil(time.Minute, func() bool { return len(net.Inbox("office")) == atOffice+2 && len(net.Inbox("cape-3")) > atHome }) {
 			t.Fatalf("seed %d: a second withdrawal has not let it back in", seed)
 		}
+	}
+}
+
+func TestAHomeBehindLeftOutHomesIsToldOfTheWithdrawal(t *testing.T) {
+	net, cape := withVolunteer(t, 1)
+	says := func() string { return net.Node("cape-3").Status().Friends[0].Trouble }
+	if err := net.Proclaim("mast", net.Undelegate(cape, "cape-1", "cape-2", "cape-3")...); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if net.Run(45 * time.Second); !strings.Contains(says(), "withdrawn") {
+			t.Fatalf("it says %q", says())
+		}
+		net.Kill("cape-3")
+		net.Start("cape-3")
+	}
+	net.Proclaim("office", net.Undelegate(cape)...)
+	if deliver(t, net, "cape-3", "office", 5*time.Minute); says() != "" {
+		t.Errorf("it says %q once it is back in", says())
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	kindDecreeBuckets
 	kindDecrees
 	kindNamesake // one certificate
+	kindAgainst  // see Explain
 )
 
 const (
@@ -52,17 +53,29 @@ type Peer struct {
 	undated   []byte          // the message that follows one of kindDated
 	conflicts conflictPeer
 	decrees   decreePeer
+
+	against   *identity.Decree // see Explain
+	explained bool
 }
 
 // Offer has a name's notices sent.
 func (p *Peer) Offer(name identity.Name) { p.owed = append(p.owed, name) }
+
+// Explain has the friend told, once, of a part of a withdrawal that this node does not act on. It ignores the zero value.
+func (p *Peer) Explain(part identity.Decree) {
+	if part.Kind == identity.WithdrawalDecree && (p.against == nil || *p.against != part) {
+		p.against, p.explained = new(part), false
+	}
+}
+
+func (p *Peer) explains() bool { return p.against != nil && !p.explained }
 
 // Differs reports whether the friend had other notices than this node as the session opened.
 func (p *Peer) Differs() bool { return p.differs || p.decrees.differs }
 
 // Due reports whether Next has a message.
 func (p *Peer) Due(set *identity.Notices) bool {
-	return p.noticesDue(set) || p.decrees.due(set) || p.decrees.namesakeDue(set) || p.conflicts.due(set)
+	return p.noticesDue(set) || p.decrees.due(set) || p.decrees.namesakeDue(set) || p.explains() || p.conflicts.due(set)
 }
 
 func (p *Peer) noticesDue(set *identity.Notices) bool {
@@ -81,6 +94,9 @@ func (p *Peer) Next(b []byte, room int, set *identity.Notices, ends ...identity.
 		return p.decrees.next(b, room, set, ends)
 	case p.decrees.namesakeDue(set):
 		return p.decrees.nextNamesake(b, set)
+	case p.explains():
+		p.explained = true
+		return p.against.Append(append(b, kindAgainst))
 	}
 	return p.conflicts.next(b, room, set) // last, as the others may settle one
 }
@@ -113,6 +129,8 @@ func (p *Peer) nextNotices(room int, set *identity.Notices) (message []byte) {
 type News struct {
 	Notices []identity.Notice
 	Decrees []identity.Decree
+	// Against is not in the set, and not checked. See [Peer.Explain].
+	Against identity.Decree
 }
 
 // Hear takes a message. It stops at the first thing in it that is forged.
@@ -145,6 +163,8 @@ func (p *Peer) Hear(in *wire.Reader, set *identity.Notices) (news News, err erro
 		}
 	case kindDecreeDigest <= kind && kind <= kindDecrees:
 		news.Decrees, err = p.decrees.hear(kind, in, set)
+	case kind == kindAgainst:
+		news.Against = identity.ReadDecree(in)
 	case kind == kindNamesake:
 		err = hearNamesake(in, set)
 	default:

@@ -157,6 +157,7 @@ func FuzzHear(f *testing.F) {
 	f.Add(wire.AppendBytes(dated.Append([]byte{kindDated}), dated.Date.Append(nil)))
 	f.Add(decree(1, 1).Append([]byte{kindDecrees}))
 	f.Add([]byte{kindDecreeBuckets, 63, 9: 1})
+	f.Add(decree(1, 1).Append([]byte{kindAgainst}))
 	f.Add(conflict(0)[0].Append([]byte{kindNamesake}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		e := newEnd(held)

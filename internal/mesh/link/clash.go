@@ -29,7 +29,7 @@ type clash struct {
 type clashes struct {
 	friends []identity.Name
 	list    []clash
-	// against is the part of a withdrawal that a friend has answered with. It only explains, and is passed on to nobody.
+	// against is the part of a withdrawal that a friend has answered with. It only explains, and no node acts on it.
 	against identity.Decree
 }
 
@@ -125,6 +125,29 @@ func (s *Set) receivePart(now time.Duration, r *wire.Reader) bool {
 		s.noticeAt = now + forgedNoticeRest
 		return false
 	}
-	s.clashes.against = part
+	s.noteAgainst(part)
 	return true
+}
+
+// Against returns the part of a withdrawal that explains why this node is left out, or the zero value. Her other homes may have
+// no friend that could tell them, so they are told by each other.
+func (s *Set) Against() identity.Decree { return s.clashes.against }
+
+// HearAgainst takes what a friend's Against gave. A part that leaves this very node out is kept before any other.
+func (s *Set) HearAgainst(part identity.Decree) {
+	notices, own := s.self.Notices, s.self.Certificate
+	had := s.clashes.against
+	better := !notices.MayShutOut(own, had) || notices.WouldShutOut(own, part)
+	if better && !notices.WouldShutOut(own, had) && notices.MayShutOut(own, part) && part.IssuedBy(s.self.Authority) {
+		s.noteAgainst(part)
+	}
+}
+
+func (s *Set) noteAgainst(part identity.Decree) {
+	if part != s.clashes.against {
+		s.clashes.against = part
+		for l := range s.All() {
+			s.Wake(l.Slot)
+		}
+	}
 }

@@ -61,6 +61,8 @@ func (l *Link) Trouble() string {
 		return "the authority has given this node's name to two keys, and neither has it now: replace it once more"
 	} else if self.Notices.ShutsOut(self.Certificate) || self.Notices.WouldShutOut(self.Certificate, l.set.clashes.against) {
 		return `the volunteer who enrolled this node has been withdrawn, and had not listed it: give this node's card to the authority, for "voltmesh network list --import FILE --withdrawn"`
+	} else if self.Notices.MayShutOut(self.Certificate, l.set.clashes.against) {
+		return `the volunteer who enrolled this node has been withdrawn, and may not have listed it: give this node's card to the authority, for "voltmesh network list --import FILE --withdrawn"`
 	} else if self.Notices.Overrule(self.Certificate) {
 		return fmt.Sprintf("the authority has taken this node's name from its keys. If its certificate is the newest, the authority has gone back to a backup: %s there, and replace the key once more",
 			self.Notices.Remedy(self.Certificate.Name))

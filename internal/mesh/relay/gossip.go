@@ -98,6 +98,7 @@ func (r *Relay) SkipsDecrees(now time.Duration, slot int) bool {
 }
 
 func (r *Relay) gossipDue(port *port) bool {
+	port.gossip.Explain(r.Links.Against())
 	return port.gossip.unacknowledged < gossipWindow && port.gossip.Due(r.self.Notices)
 }
 
@@ -113,6 +114,9 @@ func (r *Relay) hearGossip(now time.Duration, slot int, in *wire.Reader) error {
 	news, err := r.ports[slot].gossip.Hear(in, r.self.Notices)
 	if proofs != r.self.Notices.Proofs() {
 		r.passOnConflicts()
+	}
+	if err == nil && news.Against.Kind == identity.WithdrawalDecree {
+		r.Links.HearAgainst(news.Against)
 	}
 	for _, n := range news.Notices {
 		r.passOn(n, slot)
