@@ -38,5 +38,8 @@ func (n *Node) KeyStamp(now time.Duration) (string, error) { return n.mail.KeySt
 // TakeAbandoned is [mailbox.Box.TakeAbandoned].
 func (n *Node) TakeAbandoned() map[mail.Tray][]mail.Message { return n.mail.TakeAbandoned() }
 
+// Unnoted is [mailbox.Box.Unnoted].
+func (n *Node) Unnoted() []mail.Message { return n.mail.Unnoted() }
+
 // Pausing is [mailbox.Box.Pausing].
 func (n *Node) Pausing() bool { return n.mail.Pausing() }

@@ -8,7 +8,6 @@ import (
 	"harborline.example/voltmesh/internal/apps/tally"
 	"harborline.example/voltmesh/internal/disk"
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -150,7 +149,6 @@ func TestAnswersStayWhileTheirQuestionIsAtFriendsThatWereGivenUp(t *testing.T) {
 
 // Only the office's disk has the answers. A later acknowledgement frees the entry of the one whose row is damaged.
 func TestAnAnswerCountsThoughTheOnlyCopyOfItsRowIsDamaged(t *testing.T) {
-	knownissue.Expect(t, "A tally can go back to an earlier answer after a damaged disk")
 	net, counter := settled(t, 1, grid(2)...), new(tally.Counter)
 	office := nth(0)
 	question := mail.Alert{ID: "safe", Key: "safe", Deadline: time.Hour, Names: []identity.Name{office}, Fields: mail.Fields{Ask: []string{"Safe", "Help"}}}

@@ -130,6 +130,9 @@ func (c *Counter) count(n *node.Node, now time.Duration, questions mail.Question
 	}
 	if term != c.term { // a catch-up may have taken or brought any row
 		*c = Counter{term: term, unsaved: sheets{}}
+		for _, m := range n.Unnoted() {
+			c.read(n, now, questions, &m)
+		}
 	}
 	if err := c.adopt(n, now, questions); err != nil {
 		return err
