@@ -14,3 +14,7 @@
 The first row looks like the known issue of a dormant person's mail, and the fourth like that of a failed message which had just reached a lost disk. Neither was confirmed. The second and fifth have no test of their own.
 
 The third is the checker's mistake: the letter was listed, and failed 0.3 s after the client's last read of the conversations. The checker is unchanged.
+
+## Played again
+
+Those two towns were played once more, at 7e64a2ea. `floods` held, and the second and fifth rows did not recur, so they stay untraced. The first recurred twice, for letters that were offered about a second after the drowning. `drown-and-more` also showed [a new wrong order](a-renewed-guests-second-reader-got-mail-out-of-order.md), which is fixed.
