@@ -151,7 +151,8 @@ func (s *Notices) WouldShutOut(c Certificate, part Decree) bool {
 // MayShutOut reports whether a decree is a part of a withdrawal that the set lacks, and of the volunteer who has signed the
 // certificate. The other parts may keep that. It does not check the signature.
 func (s *Notices) MayShutOut(c Certificate, part Decree) bool {
-	return s != nil && s.LacksPart(part) && !part.Keeps(c) && s.Of(c.Name) == nil && slices.ContainsFunc(s.Delegations(), func(d Delegation) bool {
+	keeps := func(d Decree) bool { return d.Keeps(c) }
+	return s != nil && s.LacksPart(part) && !keeps(part) && !slices.ContainsFunc(s.Decrees(), keeps) && s.Of(c.Name) == nil && slices.ContainsFunc(s.Delegations(), func(d Delegation) bool {
 		return part.Withdraws(d) && d.Names.Covers(c.Name) && d.Issued(c)
 	})
 }
