@@ -89,6 +89,7 @@ func TestABulletinOutlivesItsSenderAndALostDisk(t *testing.T) {
 	office.expectBulletins()
 	eventually(t, "the office to save what it has heard", func() bool { _, _, err := office.try("", "announce", allowed); return err != nil })
 	office.refuses("later notice", "announce", allowed)
+	office.refuses("clock is past 20", "announce", allowed)
 	office.refuses("may not send bulletins", "bulletin", "too late")
 }
 

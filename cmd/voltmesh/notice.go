@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -142,7 +143,8 @@ func announceDecrees(n folder.Node, dir string, decrees []identity.Decree) error
 	last := ""
 	for _, d := range decrees {
 		if held := set.Decree(d.Kind, d.Subject); held.Body != d.Body {
-			err = errors.Join(err, fmt.Errorf("this node has a later notice, which stands: %s. If the one that you gave is new, check the authority's clock, and issue it again", meaningOf(held, set)))
+			err = errors.Join(err, fmt.Errorf("this node has a later notice, which stands: %s. If the one that you gave is new, %s, and issue it again",
+				meaningOf(held, set), folder.SetClockPast(time.UnixMilli(int64(held.Serial)))))
 		} else if meaning := meaningOf(d, set); meaning != last { // a withdrawal has many parts
 			last = meaning
 			note("%s.%s", meaning, either(d.Kind == identity.WithdrawalDecree, "", " "+spreading(dir))) // checkSpreads has the word on that

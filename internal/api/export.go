@@ -8,9 +8,6 @@ import (
 	"harborline.example/voltmesh/internal/apps/export"
 )
 
-// exportBytes lets only one export be made at a time, as each holds many rows.
-const exportBytes = maxMemory/2 + 1
-
 type exportTable struct {
 	*export.Table
 	withSent bool
@@ -37,7 +34,8 @@ func (w *patientWriter) Write(b []byte) (int, error) {
 }
 
 func (s *server) export(r *http.Request) (any, error) {
-	if err := claimOf(r).take(r.Context(), exportBytes); err != nil {
+	// Only one is made at a time, as each holds many rows.
+	if err := claimOf(r).take(r.Context(), s.memory.size/2+1); err != nil {
 		return nil, err
 	}
 	table, err := deskOf(r).Export()

@@ -13,6 +13,8 @@ import (
 const (
 	// maxMemory is the most that all calls together may hold in bodies and pages. It has room for three of the largest pages.
 	maxMemory = 16 << 20
+	// leastMemory has room for one.
+	leastMemory = maxMemory / 3
 	// smallBody is not counted, so a short message never waits. A connection's own buffers are twice as large.
 	smallBody = 4 << 10
 	// slowTransfer is how long a client that is slow to send or to read may keep memory that others wait for.
@@ -29,9 +31,10 @@ type memory struct {
 
 func (m *memory) limit(size int) { m.size, m.free = size, semaphore.NewWeighted(int64(size)) }
 
-// ShareMemory gives the bodies of requests their part of a node's memory for mail. It must come before the first call. A body
-// that is under way is also in the log's next write and in its copies, so the part is small.
+// ShareMemory gives answers and the bodies of requests their parts of a node's memory for mail. It must come before the first
+// call. A body that is under way is also in the log's next write and in its copies, so that part is small.
 func (s *Server) ShareMemory(forMail int64) {
+	s.memory.limit(int(min(max(forMail/2, leastMemory), maxMemory)))
 	if share := forMail / 8; share < maxMemory {
 		s.memory.bodies = new(memory)
 		s.memory.bodies.limit(int(share))

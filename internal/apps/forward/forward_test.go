@@ -39,6 +39,8 @@ func (numbered) Next(_ identity.Name, after string) ([]client.Message, string, e
 	return []client.Message{{ID: strconv.Itoa(n + 1)}}, strconv.Itoa(n + 1), nil
 }
 
+func (numbered) AwaitDisk(context.Context) {}
+
 func (n numbered) Ack(_ identity.Name, cursor string) error {
 	upTo, _ := strconv.Atoi(cursor)
 	return n.ack(upTo)

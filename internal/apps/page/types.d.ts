@@ -110,6 +110,7 @@ export interface Recipient {
   refusal?: string;
   answer?: string;
   wrote_since?: boolean;
+  last_word?: string;
   reached?: boolean;
   asking?: boolean;
 }

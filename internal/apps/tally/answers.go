@@ -88,24 +88,41 @@ type Standing struct {
 func (a Answers) Standing(name identity.Name) Standing {
 	var latest line
 	replied := false
-	for _, p := range a.parts {
-		number, who := placeOf(p.key, name)
-		for _, l := range slices.Concat(parseSheet(a.sheets[p.books[0].page(number)]), parseSheet(a.sheets[p.books[1].page(number)]), parseOldSheet(a.sheets[p.books[2].page(number)])) {
-			if replied = replied || l.who == who; l.who == who && (latest.said == "" || latest.turn.Less(l.turn)) {
-				latest = l
-			}
+	for _, l := range a.replies(name) {
+		if replied = true; latest.said == "" || latest.turn.Less(l.turn) {
+			latest = l
 		}
 	}
 	if latest.said == "" || int(latest.said[0]) >= len(a.ask) {
-		return Standing{WroteSince: replied || a.hasWord(name, a.cameSinceAsked)}
+		return Standing{WroteSince: replied || slices.ContainsFunc(a.wordsOf(name), a.cameSinceAsked)}
 	}
-	return Standing{a.ask[latest.said[0]], a.hasWord(name, func(word line) bool { return latest.turn.Less(word.turn) })}
+	return Standing{a.ask[latest.said[0]], slices.ContainsFunc(a.wordsOf(name), func(word line) bool { return latest.turn.Less(word.turn) })}
 }
 
-// hasWord reports whether the book of words has such a line of a name.
-func (a Answers) hasWord(name identity.Name, such func(line) bool) bool {
+// LastWord returns the place of a name's latest message in its mail, whether or not that was a reply.
+func (a Answers) LastWord(name identity.Name) (last mark.Mark) {
+	for _, l := range append(a.replies(name), a.wordsOf(name)...) {
+		last = mark.Max(last, l.turn)
+	}
+	return last
+}
+
+func (a Answers) replies(name identity.Name) (lines []line) {
+	for _, p := range a.parts {
+		number, who := placeOf(p.key, name)
+		all := slices.Concat[sheet](parseSheet(a.sheets[p.books[0].page(number)]), parseSheet(a.sheets[p.books[1].page(number)]), parseOldSheet(a.sheets[p.books[2].page(number)]))
+		lines = append(lines, all.of(who)...)
+	}
+	return lines
+}
+
+func (a Answers) wordsOf(name identity.Name) []line {
 	number, who := placeOf(wordsKey, name)
-	return slices.ContainsFunc(parseSheet(a.sheets[words.page(number)]), func(l line) bool { return l.who == who && such(l) })
+	return parseSheet(a.sheets[words.page(number)]).of(who)
+}
+
+func (s sheet) of(who string) sheet {
+	return slices.DeleteFunc(s, func(l line) bool { return l.who != who })
 }
 
 func (a Answers) cameSinceAsked(word line) bool {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"harborline.example/voltmesh/internal/identity"
 )
@@ -68,8 +69,8 @@ func AnnouncePermit(dir string, p identity.Permit, heard ...identity.Permit) err
 		case p.Replaces(had):
 			return withPermit(list, p)
 		case had.Keys != p.Keys:
-			return nil, fmt.Errorf(`this node has a later notice about the bulletins of %s, which stands: to change that, check the authority's clock, `+
-				`run "voltmesh network allow %[1]s --none" there, and then give the right again if it is due`, p.Name)
+			return nil, fmt.Errorf(`this node has a later notice about the bulletins of %s, which stands: to change that, %s, `+
+				`run "voltmesh network allow %[1]s --none" there, and then give the right again if it is due`, p.Name, SetClockPast(time.Unix(int64(had.Serial), 0)))
 		}
 		return old, nil
 	})

@@ -70,6 +70,11 @@ func (a authority) decree(kind identity.DecreeKind, subject, body string) (ident
 	return d, a.saveDecrees(set, d)
 }
 
+// SetClockPast is the remedy for a notice that an authority has forgotten. Once it has issued a later one, it counts on from that.
+func SetClockPast(issued time.Time) string {
+	return fmt.Sprintf("see that the authority's clock is past %s for that one command", issued.UTC().Add(time.Minute).Format("2006-01-02 15:04 UTC"))
+}
+
 // checkFree refuses a name that is a volunteer's to give.
 func checkFree(decrees *identity.Notices, name identity.Name) error {
 	for _, d := range inOffice(decrees) {

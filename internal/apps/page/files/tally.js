@@ -104,7 +104,7 @@ export function ringForHelp(alerts, unread) {
       const word = inDoubt(ask, each) ? doubtWord : each.answer !== ask[0] && each.answer;
       const messages = latest.get(each.to);
       const heeded = word && !mutedBy(each.to) && (isOpen(alert) || (messages && !each.wrote_since));
-      const key = `${id} ${each.to} ${word} ${each.wrote_since}`;
+      const key = `${id} ${each.to} ${word} ${each.last_word}`;
       return heeded ? [...(messages?.values() ?? [undefined])].map((id) => ({ key, from: each.to, word, id })) : [];
     });
   });

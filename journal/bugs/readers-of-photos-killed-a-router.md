@@ -1,0 +1,11 @@
+# Readers of photos killed a small router
+
+**Found by** a tester, on real processes. Version 0.7 has it too.
+
+**How it showed.** Four programs read 200 photos at once from a router of 32 MiB. The node took 36.8 MiB, and was killed at each start while they went on.
+
+**Cause.** Answers shared 16 MiB on any machine, which is three pages of the inbox. Only the bodies of requests followed the node's budget.
+
+**Fix.** Answers get half of the memory for mail, and at least one page's worth. The other readers get a message at a time. The same run takes 24.7 MiB.
+
+**Test.** The script `readers_of_photos_kill_a_small_router`.
