@@ -96,6 +96,27 @@ func TestAnAnswerToARenewedPersonWaitsAside(t *testing.T) {
 	})
 }
 
+func TestALetterThatAskedForCouriersStaysAsideWhileAHalfOpenNodeIsSilent(t *testing.T) {
+	threeSeeds(t, func(t *testing.T, seed uint64) {
+		w := guesthouse{halfOpenTowns(t, seed)}
+		w.add(earlierTray)
+		w.drownClinic("c3")
+		hers := byCourier("hers", 0)
+		hers.Person = "ana"
+		id := w.accept(hers).ID
+		w.Run(5 * time.Second)
+		w.Pause("clinic")
+		meanwhile := w.write(0, "meanwhile")
+		w.Run(time.Duration(3+10*seed) * time.Second)
+		w.Resume("clinic")
+		w.become(resumption, "delivered", meanwhile...)
+		w.become(resumption, "delivered", w.write(0, "for the desk")...)
+		w.become(0, "pending", id)
+		w.becomesWhole("c3")
+		w.become(resumption, "delivered", id)
+	})
+}
+
 func TestRoomForOneLetterBringsBackNoneThatARenewedPersonCannotHave(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		for _, olderFirst := range []bool{true, false} {

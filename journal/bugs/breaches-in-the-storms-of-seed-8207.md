@@ -17,4 +17,4 @@ The third is the checker's mistake: the letter was listed, and failed 0.3 s afte
 
 ## Played again
 
-Those two towns were played once more, at 7e64a2ea. `floods` held, and the second and fifth rows did not recur, so they stay untraced. The first recurred twice, for letters that were offered about a second after the drowning. `drown-and-more` also showed [a new wrong order](a-renewed-guests-second-reader-got-mail-out-of-order.md), which is fixed.
+Those two towns were played once more, at 7e64a2ea. `floods` held, and the second and fifth rows did not recur, so they stay untraced. The first recurred twice, and the one letter that was traced had [a cause of its own](a-silence-failed-a-dormant-guests-letter.md), which is fixed. `drown-and-more` also showed [a new wrong order](a-renewed-guests-second-reader-got-mail-out-of-order.md), which is fixed.
