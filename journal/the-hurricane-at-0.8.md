@@ -84,7 +84,8 @@ The changes were timed together here. Their own journal files have each one's pa
 | The same after its first minute: p99, s | 3.7, 4.0, 4.1 | **7.5, 7.4, 4.3** |
 | Control on a radio then, % | 14.9, 11.3, 10.6 | 1.8, 2.5, 3.3 |
 
-**The radio coast was not to get worse, and it did,** by about a fifth at p99. That is not traced. One guess is that a hamlet's landmark now starts with an empty book, so that more first letters ask across the radio. The changes stay, as the large hurricane has a tenth of the late letters with them.
+**The radio coast was not to get worse, and it did,** by about a fifth at p99. The simulator shows half of that on the same scenario (1,623 against 1,786 ms). Among its slowest 1%, waits for a repeat rose from 177 to 507 ms a letter, look-ups themselves got no slower, and queues fell from 589 to 243. The slowest letters left in the 15 s after a fibre failed. Some went to an old address, and some came to a destination that did not answer a stranger's question until its repeat, 6 s later. No fix was tried.
+The changes stay, as the large hurricane has a tenth of the late letters with them. `coast.py` on 1,200 real processes (seed 82013, three runs each) also gains: p99 went from 2.6–3.1 s to 2.3–2.6, and its three late letters went.
 
 ## What stands in the way
 
