@@ -10,4 +10,4 @@ That wait was then built, by dropping no batch that has a local row. The expecte
 
 **Tests.** `TestAnOldDiskThatHoldsTheLogOnlyWithoutItsHistoryKeepsThat` lost 45 of 150 lines. `TestAnOldDiskMakesRoomAndKeepsItsHistory` gives no room, and adds power cuts and a half-open stretch.
 
-**Cost.** Those rows are written twice more. A disk that holds the fetch only without them now waits for room, where it opened with a gap. The script above is whole in 0.7 s (real processes, one run).
+**Cost.** Those rows are written twice more. A disk that holds the fetch only without them now waits for room, where it opened with a gap. On real processes, `old_copy_that_is_nearly_full_loses_the_pages_history` keeps 50 of 50 photos, and kept 8 (one run each).
