@@ -93,7 +93,7 @@ func (s *server) readSubscription(r *http.Request, given *bookmarks) (sub *subsc
 	if err = checkQuery(r, []string{"since", "poll", "scheduled", "person"}); err != nil { // no message is ever scheduled
 		return nil, err
 	}
-	sub = &subscription{names: r.PathValue("topics"), given: given}
+	sub = &subscription{names: r.PathValue("topics"), began: time.Now(), given: given}
 	sub.subscriber = maphash.Comparable(subscriberSeed, [3]string{secretOf(r), r.Form.Get("person"), sub.names})
 	if sub.once, err = boolParameter(r, "poll"); err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ type subscription struct {
 	names  string
 	topics [2]*topic // either may be nil
 	once   bool
+	began  time.Time // its call
 
 	given      *bookmarks
 	subscriber uint64 // tells apart tokens, people and sets of topics
@@ -31,7 +32,11 @@ type subscription struct {
 type notification struct {
 	forward.Notification
 	own, behind bool
+	came        time.Time // to the inbox
 }
+
+// isLive reports whether a stream must give n wherever it begins. The search for that place can take many seconds.
+func (s *subscription) isLive(n notification) bool { return !s.once && n.came.After(s.began) }
 
 type topic struct {
 	desk   Desk
@@ -97,12 +102,13 @@ func (s *server) mailTopic(r *http.Request) (*topic, error) {
 		return nil, err
 	}
 	return &topic{desk: deskOf(r), growth: deskOf(r).InboxGrowth, read: func(after string) (list []notification, _ string, _ error) {
+		asked := time.Now()
 		messages, cursor, err := mail.GoOn(after, func(after string) ([]mail.Message, string, error) { // ntfy has no way to warn
 			r.Form.Set("after", after)
 			return look(1)
 		})
 		for _, m := range messages {
-			list = append(list, notification{forward.OfMessage(MessageJSON(m)).Notification("mail"), string(m.From) == me.Node, m.Behind})
+			list = append(list, notification{forward.OfMessage(MessageJSON(m)).Notification("mail"), string(m.From) == me.Node, m.Behind, asked.Add(m.Delay - m.Age)})
 		}
 		return list, cursor, err
 	}}, nil
@@ -137,7 +143,7 @@ func (s *server) closedMailTopic(r *http.Request, sub *subscription) *topic {
 func (s *subscription) skipUntil(unix int64) error {
 	now := time.Now().Unix()
 	s.from = min(unix, now)
-	isNew := func(n notification) bool { return now >= unix && !s.had(n) }
+	isNew := func(n notification) bool { return (now >= unix || s.isLive(n)) && !s.had(n) }
 	stood := s.given.cursorsBefore(s.subscriber, unix)
 	for i, t := range s.topics {
 		if t != nil && stood[i] != "" {
@@ -190,6 +196,9 @@ func (s *subscription) skip(since string) error {
 				break
 			}
 			for i, n := range ahead.unsent {
+				if n.ID != since && s.isLive(n) {
+					break search
+				}
 				switch since {
 				case "latest":
 					*t, t.unsent = ahead, ahead.unsent[i:]

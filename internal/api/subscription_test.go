@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"harborline.example/voltmesh/client"
@@ -22,7 +23,7 @@ func pollOf(t *testing.T, sub subscription, bulletins, inbox string, skip func(*
 		sub.topics[i] = &topic{growth: func() <-chan struct{} { return nil }, read: func(after string) (list []notification, _ string, _ error) {
 			for id := range strings.SplitSeq(all, "") {
 				if !strings.Contains(after, id) && (i == 0 || list == nil) {
-					list, after = append(list, notification{forward.Notification{ID: id, Time: -12}, id == "F", id == "R"}), after+id
+					list, after = append(list, notification{Notification: forward.Notification{ID: id, Time: -12}, own: id == "F", behind: id == "R"}), after+id
 				}
 			}
 			return list, after, nil
@@ -206,5 +207,41 @@ func TestAStreamOutlastsATopicThatIsClosed(t *testing.T) {
 	var got string
 	if sub.flow(t.Context(), func(n forward.Notification) error { got += n.Event + " "; return nil }); got != "open message " {
 		t.Errorf("got %q", got)
+	}
+}
+
+// slowToRead has two old letters. Two more come while it reads the first.
+type slowToRead struct {
+	*fake
+	began time.Time
+}
+
+func (s slowToRead) Inbox(after string, _ int) ([]mail.Message, string, error) {
+	defer time.Sleep(5 * time.Second)
+	for i, came := range []time.Duration{-time.Hour, -time.Second, time.Second, 2 * time.Second} {
+		if stay := time.Since(s.began) - came; i == len(after) && stay >= 0 {
+			return []mail.Message{{ID: "abcd"[i : i+1], Body: []byte{"abcd"[i]}, Age: time.Minute + stay, Delay: time.Minute}}, after + "+", nil
+		}
+	}
+	return nil, after, nil
+}
+
+func TestAStreamRingsForMailThatComesWhileItOpens(t *testing.T) {
+	for since, want := range map[string]string{"": "cd", "none": "cd", "latest": "bcd", "9000000000": "cd"} {
+		synctest.Test(t, func(t *testing.T) {
+			r := httptest.NewRequestWithContext(context.WithValue(t.Context(), deskKey{}, slowToRead{newFake(), time.Now()}), "GET", "/mail/json?since="+since, nil)
+			r.SetPathValue("topics", "mail")
+			r.ParseForm()
+			sub, err := new(server).readSubscription(r, new(bookmarks))
+			if err != nil {
+				t.Fatal(err)
+			}
+			got := ""
+			sub.once = true
+			sub.flow(t.Context(), func(n forward.Notification) error { got += n.Message; return nil })
+			if got != want {
+				t.Errorf("with since=%s, the phone rings for %q, not %q", since, got, want)
+			}
+		})
 	}
 }
