@@ -309,7 +309,7 @@ func TestASkipEndsTheForwardsPause(t *testing.T) {
 		var tries atomic.Int32
 		node := skipping{skipped: new(atomic.Bool)}
 		f := &forward{destination: destination{Forward: folder.Forward{Webhook: &url.URL{Scheme: "none"}}, account: new(account)}, node: node}
-		go repeat(t.Context(), node.InboxGrowth, f.wasSkipped, func(ctx context.Context) (bool, error) {
+		go repeat(t.Context(), node.InboxGrowth, f.wayIsClear, func(ctx context.Context) (bool, error) {
 			tries.Add(1)
 			return f.nextMessage(ctx)
 		})
@@ -318,6 +318,35 @@ func TestASkipEndsTheForwardsPause(t *testing.T) {
 		node.skipped.Store(true)
 		if time.Sleep(time.Second); before > 9 || tries.Load() == before {
 			t.Errorf("%d tries before the skip, and %d a second later", before, tries.Load())
+		}
+	})
+}
+
+// awaitsPerson has an empty inbox, once its person has been added.
+type awaitsPerson struct {
+	numbered
+	added, warns *atomic.Bool
+}
+
+func (a awaitsPerson) Next(identity.Name, string) ([]client.Message, string, error) {
+	if !a.added.Load() {
+		return nil, "", mail.ErrNoSuchPerson
+	}
+	return nil, "", nil
+}
+
+func (a awaitsPerson) Tried(_ identity.Name, err error) { a.warns.Store(err != nil) }
+
+func TestAForwardsWarningEndsOnceItsPersonIsAdded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := awaitsPerson{added: new(atomic.Bool), warns: new(atomic.Bool)}
+		f := &forward{node: node}
+		go repeat(t.Context(), node.InboxGrowth, f.wayIsClear, f.nextMessage)
+		time.Sleep(time.Minute)
+		before := node.warns.Load()
+		node.added.Store(true)
+		if time.Sleep(time.Second); !before || node.warns.Load() {
+			t.Errorf("it warns before: %v, and a second after: %v", before, node.warns.Load())
 		}
 	})
 }
