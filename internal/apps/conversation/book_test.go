@@ -304,3 +304,20 @@ func FuzzRows(f *testing.F) {
 		}
 	})
 }
+
+func TestACancelOnAFullDiskOutlastsARestart(t *testing.T) {
+	w := started(t)
+	id := w.say("off", "waits")
+	w.Disk(home).SetFree(0)
+	w.must(func(_ *Book, now time.Duration, done func(error)) {
+		w.shelf.Cancel(now, w.tray, id, func(_ mail.Outcome, err error) { done(err) })
+	})
+	w.wait(time.Second)
+	w.alwaysShows(">waits cancel unconfirmed")
+	w.Disk(home).SetFree(1 << 30)
+	w.loseDisk()
+	w.until("the catch-up", func() bool { return !has(w.read("").Entries, "gap") })
+	w.shows(">waits cancel unconfirmed")
+	w.remove("off", "")
+	w.alwaysShows("")
+}

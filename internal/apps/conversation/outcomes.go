@@ -153,7 +153,19 @@ func (b *Book) learn(now time.Duration, l *line, f facts) {
 func (b *Book) learnNow(now time.Duration, l *line, f facts) {
 	if l != nil {
 		b.learn(now, l, l.facts|f)
-		b.saveNow(now, l)
+		if b.saveNow(now, l); l.saved&f == 0 && errors.Is(b.trouble, mail.ErrDiskFull) {
+			b.saveInReserve(now, l, f)
+		}
+	}
+}
+
+// saveInReserve keeps a fact on a full disk. Such a disk takes no new lines, so those rows are few.
+func (b *Book) saveInReserve(now time.Duration, l *line, f facts) {
+	info, found := b.shelf.tables.Stat(b.key(asLocal, l.name()))
+	put := b.factRow(l, f, b.timeOf(l, f), asLocal, info.Born)
+	put.Table = newTable(put.Table.ID, state.Reserved, put.Table.Quota.Tombstones)
+	if found && b.shelf.write(now, state.Change{Put: []state.Put{put}}) == nil {
+		l.saved |= f
 	}
 }
 
