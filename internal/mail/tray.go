@@ -53,7 +53,7 @@ type Person struct {
 var (
 	ErrNoSuchPerson = errors.New("this node has no such person")
 	// ErrNoSuchAddressee refuses a letter for a person at this very node. ErrNoSuchPerson is about the one who calls.
-	ErrNoSuchAddressee = fmt.Errorf("%w: this node has no person of that name", ErrBadOffer)
+	ErrNoSuchAddressee = BadOffer("this node has no person of that name")
 	ErrNotAdded        = errors.New("the person cannot be added")
 )
 

@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 func (b *Box) StartAlert(now time.Duration, alert mail.Alert, done func(mail.AlertState, error)) {
 	role := slices.IndexFunc(alert.Names, func(name identity.Name) bool { _, is := b.self.Notices.Role(name); return is })
 	if b.wake(); role >= 0 {
-		done(mail.AlertState{}, fmt.Errorf("%w: %s is a role, which cannot be on a list; write to it alone, or list its members", mail.ErrBadOffer, alert.Names[role]))
+		done(mail.AlertState{}, mail.BadOffer("%s is a role, which cannot be on a list; write to it alone, or list its members", alert.Names[role]))
 	} else if b.alerts == nil {
 		done(mail.AlertState{}, b.log.Closed(now))
 	} else if b.log.Guard.Draining() { // it would pass the offers that wait for the next term

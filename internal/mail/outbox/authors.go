@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -40,7 +39,7 @@ func (l *limits) admitAuthor(now time.Duration, offer *mail.Offer) error {
 	if pieces := letter.Count(offer.Size()); !offer.Urgent {
 		return l.admit(now, offer)
 	} else if pieces > authorBurst {
-		return fmt.Errorf("%w: a person's urgent message can have about 12 kB", mail.ErrBadOffer)
+		return mail.BadOffer("a person's urgent message can have about 12 kB")
 	} else if wait := allowance.Take(now, pieces, authorBurst, authorGap); wait > 0 {
 		return &mail.Busy{Cause: "this person's allowance of urgent mail is used up", RetryAfter: (wait + time.Second - 1).Truncate(time.Second)}
 	}

@@ -90,7 +90,7 @@ async function request(method, path, { body, headers, wait = 0 }) {
   if (answer.code === "catching_up") throw new Refusal(response, "the node is catching up from its friends");
   if (answer.code === "link_used")
     throw new Error("this link works only once, and has been used: scan or paste your token here, or get a new link");
-  if (!response.ok) throw new Refusal(response, answer.error?.replace(/^bad offer: /, ""), answer.code);
+  if (!response.ok) throw new Refusal(response, answer.error, answer.code);
   return answer;
 }
 
