@@ -1,8 +1,11 @@
 package daemon
 
 import (
+	"fmt"
+	"net/http"
 	"time"
 
+	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/identity"
 	"harborline.example/voltmesh/internal/mesh/health"
 	"harborline.example/voltmesh/internal/node"
@@ -28,6 +31,11 @@ func (h host) HealthAsked() {
 // The methods below are the part of [api.Backend] for sweeps.
 
 func (d *daemon) BeginSweep(names []identity.Name, most time.Duration) (p health.Progress, err error) {
+	const nameCost = 400 // bytes, with its report and its part of an answer
+	if fit := memoryForMail(memoryLimit()) / nameCost; int64(len(names)) > fit {
+		text := fmt.Sprintf("the node's memory holds a sweep of %d names at most: divide the list, or give the node more", fit)
+		return p, &client.Error{StatusCode: http.StatusRequestEntityTooLarge, Code: "too_large", Message: text}
+	}
 	err = d.read(func(now time.Duration) error {
 		err := d.node.Health().Begin(now, now+most, names)
 		p = d.node.Health().Progress(now, false)

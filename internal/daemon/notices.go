@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (n *notices) nudge() { nudge(n.unsaved) }
 
 // add takes the notices of a file, and has the other file brought up to date.
 func (n *notices) add(read *identity.Notices) {
-	for _, notice := range read.All() {
+	for notice := range read.Snapshot() {
 		n.set.Add(notice)
 	}
 	for _, decree := range read.Decrees() {
@@ -54,9 +55,17 @@ func (d *daemon) newNode(config node.Config, h host) (*node.Node, error) {
 	return node.New(d.eventAt, config, h)
 }
 
+// hasNotice is a [folder.Known]. The core has all that the process has, but perhaps for those of its own name: see newNode.
+func (d *daemon) hasNotice(notice identity.Notice) (has bool) {
+	d.locked(func() {
+		has = notice.Name != d.settings.Membership.Certificate.Name && slices.Contains(d.notices.set.Of(notice.Name), notice)
+	})
+	return has
+}
+
 // announce needs the mutex. The notices are genuine, and the core keeps as many as a set does.
 func (d *daemon) announce(now time.Duration, set *identity.Notices) {
-	for _, notice := range set.All() {
+	for notice := range set.Snapshot() {
 		d.core.Announce(now, notice)
 	}
 	for _, decree := range slices.Backward(set.Decrees()) { // a withdrawal before its delegation
@@ -88,8 +97,16 @@ func (h host) Noticed(notice identity.Notice) {
 	d.notices.nudge()
 }
 
-func (d *daemon) saveNotices(all []identity.Notice, decrees []identity.Decree) error {
-	if len(all)+len(decrees) == 0 {
+// toSave returns nil if there are none.
+func (n *notices) toSave() (iter.Seq[identity.Notice], []identity.Decree) {
+	if len(n.set.Names())+len(n.set.Decrees()) == 0 {
+		return nil, nil
+	}
+	return n.set.Snapshot(), slices.Clone(n.set.Decrees())
+}
+
+func (d *daemon) saveNotices(all iter.Seq[identity.Notice], decrees []identity.Decree) error {
+	if all == nil {
 		return nil
 	}
 	inFolder, inData := d.settings.KeepNotices(d.options.Dir, all, decrees...)
@@ -104,9 +121,9 @@ func (d *daemon) saveNotices(all []identity.Notice, decrees []identity.Decree) e
 func (d *daemon) keepNotices(ctx context.Context) {
 	folder.ReserveForNotices(d.options.Dir)
 	d.keepSaved(ctx, "notices", d.notices.unsaved, func() error {
-		var all []identity.Notice
+		var all iter.Seq[identity.Notice]
 		var decrees []identity.Decree
-		d.locked(func() { all, decrees = d.notices.set.All(), slices.Clone(d.notices.set.Decrees()) })
+		d.locked(func() { all, decrees = d.notices.toSave() })
 		return d.saveNotices(all, decrees)
 	})
 }
@@ -136,7 +153,7 @@ func (d *daemon) keepSaved(ctx context.Context, what string, unsaved <-chan stru
 func (d *daemon) readDataNotices() {
 	opened := false
 	if d.locked(func() { opened = d.node != nil }); opened {
-		notices, err := d.settings.NoticesInData(d.options.Dir)
+		notices, err := d.settings.NoticesInData(d.options.Dir, d.hasNotice)
 		d.noteRead("notices in data/", err)
 		d.event(func(now time.Duration) { d.announce(now, notices) })
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"harborline.example/voltmesh/internal/sorts"
@@ -199,10 +200,26 @@ func (s *Notices) Of(name Name) []Notice {
 
 // All returns every notice.
 func (s *Notices) All() (all []Notice) {
+	all = slices.Grow(all, len(s.Names()))
 	for _, name := range s.Names() {
 		all = append(all, s.byName[name]...)
 	}
 	return all
+}
+
+// Snapshot is All without the copy. It does not change with the set.
+func (s *Notices) Snapshot() iter.Seq[Notice] {
+	lists := make([][]Notice, 0, len(s.Names()))
+	for _, name := range s.Names() {
+		lists = append(lists, s.byName[name])
+	}
+	return func(yield func(Notice) bool) {
+		for _, list := range lists {
+			if slices.ContainsFunc(list, func(n Notice) bool { return !yield(n) }) {
+				return
+			}
+		}
+	}
 }
 
 // Generation is a name's latest.

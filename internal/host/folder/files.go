@@ -78,15 +78,15 @@ func saveBy(path string, replace func(target string) error) error {
 }
 
 func replaceFile(path, text string, forFolder bool) error {
-	return replaceWithRoom(path, text, forFolder, 0)
+	return replaceWithRoom(path, []byte(text), forFolder, 0)
 }
 
-func replaceWithRoom(path, text string, forFolder bool, room int64) error {
-	return replaceBy(path, func(string) string { return text }, forFolder, room)
+func replaceWithRoom(path string, text []byte, forFolder bool, room int64) error {
+	return replaceBy(path, func(string) []byte { return text }, forFolder, room)
 }
 
 // replaceBy takes a text that may depend on the new file, which is given by its name until it takes the other's place.
-func replaceBy(path string, text func(aside string) string, forFolder bool, room int64) error {
+func replaceBy(path string, text func(aside string) []byte, forFolder bool, room int64) error {
 	dir := filepath.Dir(path)
 	aside, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(fileMode), renameio.WithExistingPermissions())
 	if err != nil {
@@ -106,7 +106,7 @@ func replaceBy(path string, text func(aside string) string, forFolder bool, room
 	if err := setAside(aside.File, room); err != nil {
 		return err
 	}
-	if _, err := aside.WriteString(text(aside.Name())); err != nil {
+	if _, err := aside.Write(text(aside.Name())); err != nil {
 		return err
 	}
 	return aside.CloseAtomicallyReplace()

@@ -1,9 +1,12 @@
 package folder
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -33,20 +36,37 @@ func noticesIn(dir string) Small { return Small{filepath.Join(dir, noticesFile),
 // dataNotices has no room set aside, since one file that takes them is enough.
 func dataNotices(dir string) Small { return Small{Path: filepath.Join(dir, DataDir, noticesFile)} }
 
-// readNotices skips the lines that are damaged.
-func readNotices(file Small) (list identity.Announcement, _ error) {
+// Known reports whether the caller has a notice already, so that it need be neither kept nor checked again.
+type Known func(identity.Notice) bool
+
+// readNotices skips the lines that are damaged, and the notices that are known.
+func readNotices(file Small, known ...Known) (list identity.Announcement, _ error) {
 	err := briefly(func(ctx context.Context) error {
 		text, err := file.Read(ctx)
-		for line := range strings.Lines(string(text)) {
-			if notice, err := identity.ParseNotice(line); err == nil {
-				list.Notices = append(list.Notices, notice)
-			} else if decree, err := identity.ParseDecree(line); err == nil {
+		for line := range bytes.Lines(text) {
+			if notice, err := identity.ParseNotice(string(line)); err == nil {
+				if !slices.ContainsFunc(known, func(has Known) bool { return has(notice) }) {
+					list.Notices = append(list.Notices, notice)
+				}
+			} else if decree, err := identity.ParseDecree(string(line)); err == nil {
 				list.Decrees = append(list.Decrees, decree)
 			}
 		}
 		return err
 	})
 	return list, err
+}
+
+// linesOf formats one at a time, since all of a large network's take megabytes.
+func linesOf(notices iter.Seq[identity.Notice], decrees []identity.Decree) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for notice := range notices {
+			if !yield(notice.String()) {
+				return
+			}
+		}
+		strings.Lines(formatLines(decrees))(yield)
+	}
 }
 
 func formatLines[T fmt.Stringer](list []T) string {
@@ -68,14 +88,14 @@ func (n Node) Notices(dir string) (*identity.Notices, error) {
 }
 
 // NoticesOutsideData is like Notices, but does not touch the disk of data/.
-func (n Node) NoticesOutsideData(dir string) (*identity.Notices, error) {
-	list, err := readNotices(noticesIn(dir))
+func (n Node) NoticesOutsideData(dir string, but ...Known) (*identity.Notices, error) {
+	list, err := readNotices(noticesIn(dir), but...)
 	return n.noticesWith(list), err
 }
 
 // NoticesInData touches only that disk.
-func (n Node) NoticesInData(dir string) (*identity.Notices, error) {
-	list, err := readNotices(dataNotices(dir))
+func (n Node) NoticesInData(dir string, but ...Known) (*identity.Notices, error) {
+	list, err := readNotices(dataNotices(dir), but...)
 	return n.noticesWith(list), err
 }
 
@@ -131,7 +151,7 @@ func (n Node) Proclaim(dir string, decrees []identity.Decree) (*identity.Notices
 }
 
 func (n Node) saveAnnounced(dir string, set *identity.Notices) (*identity.Notices, error) {
-	lines := formatLines(set.All()) + formatLines(set.Decrees())
+	lines := linesOf(set.Snapshot(), slices.Clone(set.Decrees()))
 	err := saveNotices(noticesIn(dir), lines, HangsAfter)
 	if err == nil && Running(dir) {
 		return set, nil
@@ -145,12 +165,12 @@ func (n Node) saveAnnounced(dir string, set *identity.Notices) (*identity.Notice
 }
 
 // KeepNotices adds genuine notices to both files. It does not wait long for either disk.
-func (n Node) KeepNotices(dir string, notices []identity.Notice, decrees ...identity.Decree) (inFolder, inData error) {
-	lines := formatLines(notices) + formatLines(decrees)
+func (n Node) KeepNotices(dir string, notices iter.Seq[identity.Notice], decrees ...identity.Decree) (inFolder, inData error) {
+	lines := linesOf(notices, decrees)
 	return saveNotices(noticesIn(dir), lines, patience), n.saveDataNotices(dir, lines)
 }
 
-func (n Node) saveDataNotices(dir, lines string) error {
+func (n Node) saveDataNotices(dir string, lines iter.Seq[string]) error {
 	data := filepath.Join(dir, DataDir)
 	err := briefly(func(ctx context.Context) error {
 		_, err := dataNotices(dir).inTurn(ctx, func() ([]byte, error) {
@@ -168,7 +188,7 @@ func (n Node) saveDataNotices(dir, lines string) error {
 }
 
 // saveNotices gives a file those that it lacks.
-func saveNotices(file Small, lines string, limit time.Duration) error {
+func saveNotices(file Small, lines iter.Seq[string], limit time.Duration) error {
 	return within(limit, func(ctx context.Context) error {
 		return file.Edit(ctx, func(old []byte) ([]byte, error) {
 			return withLines(old, lines), nil
@@ -177,13 +197,13 @@ func saveNotices(file Small, lines string, limit time.Duration) error {
 }
 
 // withLines drops none of the old text's lines, so it need check no signature.
-func withLines(text []byte, more string) []byte {
-	had := map[string]bool{}
-	for line := range strings.FieldsSeq(string(text)) {
-		had[line] = true
+func withLines(text []byte, more iter.Seq[string]) []byte {
+	had, seed := map[uint64]bool{}, maphash.MakeSeed()
+	for line := range bytes.FieldsSeq(text) {
+		had[maphash.Bytes(seed, line)] = true
 	}
-	for line := range strings.FieldsSeq(more) {
-		if had[line] {
+	for line := range more {
+		if line = strings.TrimSpace(line); had[maphash.String(seed, line)] {
 			continue
 		}
 		if len(text) > 0 && text[len(text)-1] != '\n' {
@@ -217,5 +237,5 @@ func (n Node) forBackup(set *identity.Notices) string {
 
 // restoreNotices adds to what the folder has. A start checks their signatures.
 func restoreNotices(dir, text string) error {
-	return noticesIn(dir).edit(func(old []byte) ([]byte, error) { return withLines(old, text), nil })
+	return noticesIn(dir).edit(func(old []byte) ([]byte, error) { return withLines(old, strings.FieldsSeq(text)), nil })
 }

@@ -1,9 +1,12 @@
 package folder
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 
 	"harborline.example/voltmesh/internal/identity"
@@ -57,5 +60,29 @@ func TestLimitStolenKeyANoticeThatNoDiskTookIsForgottenUntilItIsHeardAgain(t *te
 	}
 	if must(n.Announce(dir, revocation("b"))); !must(n.Notices(dir)).Revoked("b") {
 		t.Error("it was not saved when it came again")
+	}
+}
+
+func TestManyNoticesAreReadAndSavedWithFewCopies(t *testing.T) {
+	dir, n, _ := sample(t)
+	var notices []identity.Notice
+	for i := range 300 {
+		notices = append(notices, revocation(identity.Name(fmt.Sprint("home-", i))))
+	}
+	had := must(n.Announce(dir, notices[1:]...))
+	must(n.Announce(dir, notices[0]))
+	news := must(n.NoticesOutsideData(dir, func(notice identity.Notice) bool { return had.Revoked(notice.Name) }))
+	if !slices.Equal(news.All(), notices[:1]) {
+		t.Errorf("%d are news", len(news.All()))
+	}
+
+	file := noticesIn(dir)
+	text := bytes.Repeat(must(file.read()), 30)
+	check(t, file.save(text))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	check(t, saveNotices(file, slices.Values([]string{revocation("another").String()}), HangsAfter))
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > uint64(3*len(text)) {
+		t.Errorf("a file of %d bytes took %d", len(text), after.TotalAlloc-before.TotalAlloc)
 	}
 }

@@ -42,8 +42,8 @@ func SetPersonToken(dir string, name identity.Name, id string, onLoan bool) (sec
 	}
 	secret, path := NewToken(), personPath(dir, name)
 	err = editing(dir, func() error {
-		text := func(aside string) string {
-			return fmt.Sprintf("tray = \"%x\"\n", uint64(tray)) + digestLine(dir, secret) + originalSign(aside)
+		text := func(aside string) []byte {
+			return fmt.Appendf(nil, "tray = \"%x\"\n%s%s", uint64(tray), digestLine(dir, secret), originalSign(aside))
 		}
 		return saveBy(path, func(target string) error { return replaceBy(target, text, os.Geteuid() == 0, 0) })
 	})

@@ -134,13 +134,14 @@ func (f Small) edit(change func(old []byte) ([]byte, error)) error {
 	if err != nil {
 		return err
 	}
-	data, err := change(bytes.Clone(old))
+	before := sha256.Sum256(old) // a copy may not fit a router
+	data, err := change(old)
 	if err != nil {
 		return err
 	}
 	sum := sha256.Sum256(data)
 	switch known, _ := settled.LoadAndDelete(f.Path); {
-	case !bytes.Equal(data, old):
+	case sum != before:
 		err = f.save(data)
 	case known != sum: // the save that wrote it may have failed in its sync
 		err = saveBy(f.Path, func(string) error { return nil })
@@ -165,14 +166,14 @@ func padded(data []byte, size int) []byte {
 
 func (f Small) save(data []byte) error {
 	return saveBy(f.Path, func(path string) error {
-		text, asRoot := string(padded(data, 0)), os.Geteuid() == 0
+		text, asRoot := padded(data, 0), os.Geteuid() == 0
 		err := replaceWithRoom(path, text, asRoot, int64(len(text))+f.Room)
 		if err == nil && f.Room > 0 {
 			f.reserve(spareOf(path), int64(len(text))) // the next save tries again
 		}
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			if err = swapIn(path, data); err != nil {
-				err = replaceFile(path, text, asRoot)
+				err = replaceWithRoom(path, text, asRoot, 0)
 			}
 		}
 		return err
