@@ -265,6 +265,12 @@ A second reader (a model) refuted the commonest case, and failed to refute the r
 
 **Side.** Mail and readers are kept, and grants end.
 
+### A dismissed member
+
+**Histories.** The letter left for a member and was lost on its way, or the sender's disk hung just after it had stored that choice. [Both leave the same disk](bugs/a-dismissed-member-after-a-crash.md).
+
+**Side.** The letter stays with that member, since no letter may reach two.
+
 ## Three that were not won back
 
 | Case | Histories | Looked at, and not built |
