@@ -95,6 +95,9 @@ func TestALetterThatSettlesAfterARestartStaysInItsWritersLog(t *testing.T) {
 	clinic.do("person", "add", "ana")
 	home.kill()
 	owners, hers := clinic.do("send", home.name, "too late"), clinic.do("send", home.name, "too late", "--person", "ana")
+	toAPerson, fromOne := clinic.do("send", "cy@"+home.name, "too late"), clinic.do("send", "cy@"+home.name, "too late", "--person", "ana")
+	clinic.try("", "cancel", toAPerson)
+	clinic.try("", "cancel", fromOne, "--person", "ana")
 	clinic.try("", "cancel", owners) // nobody knows yet whether that came in time
 	clinic.try("", "cancel", hers, "--person", "ana")
 	clinic.do("person", "add", "bo")
@@ -107,8 +110,33 @@ func TestALetterThatSettlesAfterARestartStaysInItsWritersLog(t *testing.T) {
 	eventually(t, "the clinic to open", func() bool { return clinic.status().Mail.CaughtUp })
 	clinic.do("cancel", owners, "--wait")
 	clinic.do("cancel", hers, "--wait", "--person", "ana")
-	clinic.expectLog("", "sent node-0 node-2 failed expired true", "sent node-0 bo@node-0 delivered")
-	clinic.expectLog("--person ana", "sent ana@node-0 node-2 failed expired true")
+	clinic.do("cancel", toAPerson, "--wait")
+	clinic.do("cancel", fromOne, "--wait", "--person", "ana")
+	clinic.expectLog("", "sent node-0 node-2 failed expired true", "sent node-0 cy@node-2 failed expired true", "sent node-0 bo@node-0 delivered")
+	clinic.expectLog("--person ana", "sent ana@node-0 node-2 failed expired true", "sent ana@node-0 cy@node-2 failed expired true")
+}
+
+// Mail to the node itself has its outcome at once, but is not accepted until a friend has that, or counts as silent.
+func TestTheLogCallsNoMailToItselfDeliveredBeforeTheInboxHasIt(t *testing.T) {
+	t.Parallel()
+	members := line(t, 2)
+	home, friend := members[0], members[1]
+	home.do("send", friend.name, "first", "--wait")
+	friend.kill()
+	answered := make(chan error, 1)
+	go func() {
+		_, err := home.api.Send(t.Context(), home.name, []byte("a note"), client.SendOptions{})
+		answered <- err
+	}()
+	eventually(t, "the row", func() bool {
+		var table strings.Builder
+		check(t, home.api.Export(t.Context(), &table))
+		return slices.ContainsFunc(inBrief(t, table.String()), func(row string) bool { return strings.HasPrefix(row, "sent node-0 node-0 delivered") })
+	})
+	if page, err := home.api.Inbox(t.Context(), "", 0); err != nil || len(page.Messages) != 1 {
+		t.Errorf("the inbox then has %d messages: %v", len(page.Messages), err)
+	}
+	check(t, <-answered)
 }
 
 func TestTheLogSaysWhichMemberGotALetterToARole(t *testing.T) {

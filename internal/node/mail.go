@@ -20,6 +20,9 @@ func (n *Node) Send(now time.Duration, offer mail.Offer, done func(mail.Accepted
 // Sent returns the state of a message that this node accepted.
 func (n *Node) Sent(now time.Duration, id string) (mail.Outcome, error) { return n.mail.Sent(now, id) }
 
+// Unshown reports whether a message has an outcome that Sent does not give yet.
+func (n *Node) Unshown(id string) bool { return n.mail.Unshown(id) }
+
 // AfterWaiting runs reads again for a call that has had [mail.ErrLapseUnstored], and has waited so long since it began.
 func (n *Node) AfterWaiting(waited time.Duration, read func()) { n.mail.AfterWaiting(waited, read) }
 

@@ -121,6 +121,9 @@ func (t Trailer) Person() string {
 	return string(t[2:][:t[1]])
 }
 
+// OnlyPerson leaves out all other fields.
+func (t Trailer) OnlyPerson() Trailer { return TrailerOf(&mail.Fields{Person: t.Person()}) }
+
 // Fields leaves out each that fails its Check, as the sender may run any program.
 func (t Trailer) Fields() (f mail.Fields) {
 	for r := wire.NewReader([]byte(t)); r.Len() > 0; {

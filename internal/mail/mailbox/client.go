@@ -119,6 +119,9 @@ func (b *Box) ServedBy(id string) identity.Name {
 // HasLeft is [outbox.Outbox.HasLeft], and false while the mail is closed.
 func (b *Box) HasLeft(id string) bool { return b.outbox != nil && b.outbox.HasLeft(id) }
 
+// Unshown is [outbox.Outbox.Unshown], and false while the mail is closed.
+func (b *Box) Unshown(id string) bool { return b.outbox != nil && b.outbox.Unshown(id) }
+
 // Cancel moves a message's deadline to now. It calls done exactly once, perhaps before it returns.
 func (b *Box) Cancel(now time.Duration, id string, done func(mail.Outcome, error)) {
 	if b.wake(); b.desk == nil {

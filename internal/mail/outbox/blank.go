@@ -34,7 +34,7 @@ func (t *trimmer) Blank(record maillog.Record) (maillog.Text, []byte) {
 	number := o.presentNumber(record.Mark, &l)
 	m, i := o.catalog.byNumber[number], o.ledger.finals.of(number)
 	switch {
-	case l.stored() == 0:
+	case len(l.body) == 0 && l.trailer == l.trailer.OnlyPerson():
 		return maillog.NoText, nil
 	case o.ledger.lapses.of(number) >= 0:
 	case i < 0 && m == nil:
@@ -50,7 +50,7 @@ func (t *trimmer) Blank(record maillog.Record) (maillog.Text, []byte) {
 	if r.Skip(hasTrailer) {
 		r.Bytes(letter.MaxTrailer)
 	}
-	return maillog.DeadText, slices.Concat([]byte{kindLetter, record.Data[1] | lapsedFlag}, r.Rest())
+	return maillog.DeadText, append(appendTrailer([]byte{kindLetter, record.Data[1] | lapsedFlag}, l.trailer.OnlyPerson()), r.Rest()...)
 }
 
 // repeatPurge follows a body that was written again under a new number, so that an erasure since the old one still covers it.

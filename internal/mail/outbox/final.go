@@ -24,6 +24,15 @@ func (s *settlement) shown(m *message) bool {
 	return m.hasOutcome() && s.mayShow(m.to, m.verdict, m.final.Key)
 }
 
+// Unshown reports whether a letter has an outcome that clients may not see yet.
+func (o *Outbox) Unshown(id string) bool {
+	if len(o.settlement.settling) == 0 {
+		return false
+	}
+	m, _ := o.catalog.find(id)
+	return m != nil && m.final != nil && !m.recalled && !o.settlement.shown(m)
+}
+
 // rowShown is shown for a row of the ledger.
 func (s *settlement) rowShown(i int) bool {
 	return s.mayShow(s.o.ledger.to(i), s.o.ledger.finals.Shared(i).verdict, s.o.ledger.finals.Key(i))

@@ -34,9 +34,9 @@ func (o *Outbox) tellScribe(now time.Duration, m *message) {
 
 // authorOf is for a letter that is not filed.
 func (o *Outbox) authorOf(now time.Duration, m *message) mail.Tray {
-	// The log keeps no trailer of a failed letter. Its tag then names its author, or a random tray if it is the owner's.
+	// The log keeps no writer of a failed letter. Its tag then names its author, or a random tray if it is the owner's.
 	tray := m.tag.Author()
-	if m.trailer.Fields().FromPerson != "" || m.trailer == "" && tray.Personal() && o.Scribe != nil && o.Scribe.IsAuthor(now, tray) {
+	if m.trailer.Fields().FromPerson != "" || tray.Personal() && m.trailer == m.trailer.OnlyPerson() && o.Scribe != nil && o.Scribe.IsAuthor(now, tray) {
 		return tray
 	}
 	return mail.OwnTray
