@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
 )
@@ -76,6 +77,19 @@ func TestMailForNobodyKeepsItsCauseWhileItIsUnconfirmed(t *testing.T) {
 	w.lose("home", w.Wipe)
 	w.failsForNobody("unconfirmed", id)
 	w.each(w.Start, "clinic", "c2")
+	w.failsForNobody("expired", id)
+}
+
+func TestARefusedLetterExpiresThoughLaterMailPassesItAtAHalfOpenNode(t *testing.T) {
+	knownissue.Expect(t, "A refused message can be unknown after one lost disk")
+	w := halfOpenTowns(t, 1)
+	w.Kill("c3")
+	id := w.accept(forPerson("ana", "m1", 0)).ID
+	w.failsForNobody("unconfirmed", id)
+	w.drownClinic()
+	w.become(resumption, "delivered", w.write(0, "m2")...)
+	w.Start("c3")
+	w.opens("clinic")
 	w.failsForNobody("expired", id)
 }
 

@@ -1,6 +1,6 @@
 # Breaches in the storms of seed 8207
 
-**Open, and mostly not traced.** `storm_suite_rig.py --seed 8207` found them at cf176a1b. Seven of its ten towns held, with 38,676 messages. The other three were played once more on that commit, and once on 8e5b627e, from before the work on speed.
+**Partly open.** `storm_suite_rig.py --seed 8207` found them at cf176a1b. Seven of its ten towns held, with 38,676 messages. The other three were played once more on that commit, and once on 8e5b627e, from before the work on speed.
 
 | Town | How it showed | First run | Again | 8e5b627e |
 |---|---|---|---|---|
@@ -18,3 +18,11 @@ The third is the checker's mistake: the letter was listed, and failed 0.3 s afte
 ## Played again
 
 Those two towns were played once more, at 7e64a2ea. `floods` held, and the second and fifth rows did not recur, so they stay untraced. The first recurred twice, and the one letter that was traced had [a cause of its own](a-silence-failed-a-dormant-guests-letter.md), which is fixed. `drown-and-more` also showed [a new wrong order](a-renewed-guests-second-reader-got-mail-out-of-order.md), which is fixed.
+
+## Later
+
+The records are gone, so these are the likeliest causes, and no proofs.
+
+- **The fourth row** came again in another storm, and [is traced](a-refused-letter-became-unknown.md).
+- **The fifth** came again twice, [with two causes](three-leads-on-room-and-tallies.md). The first of them needs only a flood.
+- **The second** looks like the first row again. A half-open node cannot tell a dormant person from nobody, so it must not say `no_such_person`. A letter for either fails early if it has left and blocks other mail. That is by reading `Inbox.shutOut`. Twelve simulated timings around the loss gave no early failure, so it has no test of its own.
