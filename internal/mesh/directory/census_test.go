@@ -33,7 +33,7 @@ func TestANetworkThatStaysSmallHasShrunkThoughItsNodeRestarts(t *testing.T) {
 			}
 		}
 	}
-	if s.day(40) || s.day(40) || !s.day(10) {
+	if last := s.day(40); last || s.day(40) || !s.day(10) {
 		t.Error("40 has not become the usual size")
 	}
 }
