@@ -4,7 +4,7 @@
 - **Cause.** A failure shows once its lapse is on the node's own disk. That write queued behind two syncs for each friend's log, and the notes of waiting letters kept all of those busy.
 - **Fix.** [Waiting writes share their syncs](../one-commit-for-all.md), so a lapse waits for the commit under way and its own. The same run then has no such letter.
 - **Test.** `TestAFailureWaitsForNoMoreThanTheCommitUnderWayAndItsOwn`. With syncs of 1 s and twelve friends it takes 4.5 s, and 28.5 without the shared file.
-- **Still open.** That is more than the 2 s of the promise: `TestAFailureIsShownOnTimeOnASlowDisk`. These ways were only reasoned, and none was built:
+- **Still open.** Two syncs of 1 s take the promise's 2 s by themselves, so only a lapse that is written ahead could keep it. The wait is more than that: `TestAFailureIsShownOnTimeOnASlowDisk`. These ways were only reasoned, and none was built:
 
 | Way | Why not |
 |---|---|

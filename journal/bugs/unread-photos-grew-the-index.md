@@ -28,3 +28,19 @@ A lower bound on the batches would free under 1 MB, and would rewrite the 126 MB
 
 The script keeps its limits, and is now an expected failure. **So CI no longer demands that speed.** A new case, `patient`, guards the memory. It needs over 25,000 readings under the same cap, and lets a slow router go on past 240 s while it takes 1,000 a minute.
 My first change skipped any run that was short of readings. A second reader saw that this would pass a router that had stopped, and proposed this one.
+
+## A cause that was missed (KT15, KC1)
+
+A heap profile after 10,000 readings put 3.2 MB in the pool of what outcomes share. That included each outcome's batch, and a reading that is sent by itself has its own. So each took 406 bytes in place of 45.
+Each trim also copied the log's whole index, which was a fifth of all that the node allocated. Outcomes now refer to their batch apart, and a trim copies nothing.
+
+| 25,000 readings, one run each on a busy machine | Processor time, s | Time, s | Peak, MiB |
+|---|---|---|---|
+| Before | 184 | 267 | 26.6 |
+| Now | 117 | 175 | 23.9 |
+
+The tests are `TestAnOutcomeWithABatchToItselfTakesLittleMemory` and `TestATrimsDropCopiesNoIndex`. Every outcome costs 4 bytes more.
+
+**Still open.** A reading takes 2 ms between rounds, and 7 to 11 while the inbox is written again, which is half of the time. The collector has 45% of that.
+The script held with 26,771 readings on four cores. Two at once on those stopped at about 21,000, four times of four. That is too close for CI, which still plays only `patient`.
+Raising the runtime's limit by the 3 MB that it counts but never touches would double the room for garbage. It was not tried, as it would raise every router's peak.
