@@ -321,3 +321,15 @@ func TestACancelOnAFullDiskOutlastsARestart(t *testing.T) {
 	w.remove("off", "")
 	w.alwaysShows("")
 }
+
+func TestASentMessageComesAfterALetterThatNoPageHadRead(t *testing.T) {
+	w := started(t)
+	w.get("zero")
+	before := w.read("")
+	w.get("first")
+	w.say("off", "second")
+	if page := w.read(before.Cursor); page.Afresh || !slices.Equal(describe(page.Entries), []string{"first*", ">second"}) {
+		t.Errorf("an open page gets %v, afresh: %v", describe(page.Entries), page.Afresh)
+	}
+	w.alwaysShows("zero* first* >second")
+}
