@@ -23,3 +23,16 @@ func TestWhatMustNotBeMissedInABrowser(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatMustStayInSightInABrowser(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	authority, members := newAuthority(t), map[string]*member{}
+	for _, name := range []string{"clinic", "harbor", "school", "farm"} {
+		members[name] = enroll(authority, name)
+	}
+	befriend(members["clinic"], members["harbor"])
+	befriend(members["clinic"], members["school"])
+	befriend(members["harbor"], members["farm"])
+	browse(t, "staying.test.js", members)
+}

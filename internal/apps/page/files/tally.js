@@ -4,8 +4,9 @@
 import { alarm, noteCalls } from "./alarm.js";
 import { call } from "./api.js";
 import { book, mutedBy } from "./book.js";
-import { caseless } from "./choices.js";
+import { caseless, choiceIn } from "./choices.js";
 import { count, make, saveAs } from "./dom.js";
+import { textOf } from "./words.js";
 
 const namesAtOnce = 20;
 
@@ -87,25 +88,43 @@ let rung = new Set();
 let shown = new Set();
 
 /**
+ * A home's own first choice would stand in the red bar in place of its guest's call.
+ * @type {(alert: Alert, message: Entry) => boolean}
+ */
+const saysSafe = (alert, message) =>
+  !message.with.includes("@") && Boolean(message.reply_to) && choiceIn(alert, textOf(message)) === alert.ask?.[0];
+
+/**
+ * No answer of a home takes back what a guest there has written since the question. A message's times are rounded down.
+ * @type {(alert: Alert, message: Entry) => boolean}
+ */
+const isGuestsWord = (alert, { with: writer, at = "", delay_s = 0 }) =>
+  writer.includes("@") && Date.parse(at) + (delay_s + 2) * 1000 > Date.parse(alert.at);
+
+/**
  * Treats what those who need help have written as urgent. Once a roll call is over, only a new answer is.
  * @param {Alert[]} alerts
  * @param {Entry[]} unread from before those were fetched, so that they count all of it
  */
 export function ringForHelp(alerts, unread) {
-  /** @type {Map<string, Map<string, string>>} by node, the id of each of its writers' latest message */
+  /** @type {Map<string, Map<string, Entry>>} by node, each of its writers' latest message */
   const latest = new Map();
-  for (const { id, with: writer } of unread.filter((message) => !mutedBy(message.with))) {
-    const node = writer.replace(/.*@/, "");
-    latest.set(node, (latest.get(node) ?? new Map()).set(writer, id));
+  for (const message of unread.filter((message) => !mutedBy(message.with))) {
+    const node = message.with.replace(/.*@/, "");
+    latest.set(node, (latest.get(node) ?? new Map()).set(message.with, message));
   }
   const calls = alerts.flatMap((alert) => {
     const { id, ask = [], recipients = [] } = alert;
     return recipients.flatMap((each) => {
-      const word = inDoubt(ask, each) ? doubtWord : each.answer !== ask[0] && each.answer;
-      const messages = latest.get(each.to);
-      const heeded = word && !mutedBy(each.to) && (isOpen(alert) || (messages && !each.wrote_since));
+      const all = [...(latest.get(each.to)?.values() ?? [])];
+      const tallied = inDoubt(ask, each) ? doubtWord : each.answer !== ask[0] && each.answer;
+      const messages = all.filter((message) =>
+        tallied ? all.length === 1 || !saysSafe(alert, message) : isOpen(alert) && isGuestsWord(alert, message),
+      );
+      const word = tallied || (messages.length > 0 && doubtWord);
+      const heeded = word && !mutedBy(each.to) && (isOpen(alert) || (messages.length > 0 && !each.wrote_since));
       const key = `${id} ${each.to} ${word} ${each.last_word}`;
-      return heeded ? [...(messages?.values() ?? [undefined])].map((id) => ({ key, from: each.to, word, id })) : [];
+      return heeded ? (messages.length > 0 ? messages : [undefined]).map((one) => ({ key, from: each.to, word, id: one?.id })) : [];
     });
   });
   const fresh = calls.find(({ key, id }) => !id && !rung.has(key));
