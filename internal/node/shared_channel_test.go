@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
+	"harborline.example/voltmesh/internal/mesh/field"
 )
 
 func TestFiveNodesOnOneSlowChannelCarryTheirMail(t *testing.T) {
@@ -69,7 +69,6 @@ func TestFirstLettersOnASharedChannelDoNotWaitBehindRepeatedPages(t *testing.T) 
 }
 
 func TestNodesOnASharedChannelAreNotSettledWhileTheirBooksFillIt(t *testing.T) {
-	knownissue.Expect(t, "Mail is late when many links share one slow channel")
 	for seed := range uint64(6) {
 		links, _ := spokes(4)
 		net := cold(t, seed, links...)
@@ -83,5 +82,21 @@ func TestNodesOnASharedChannelAreNotSettledWhileTheirBooksFillIt(t *testing.T) {
 				t.Errorf("seed %d: all are settled after %v, while %s copies its book", seed, net.Now(), name)
 			}
 		}
+	}
+}
+
+// Word takes so long that each becomes a landmark before it hears of another.
+func TestLandmarksThatHaveYetToHearOfEachOtherAreNotSettled(t *testing.T) {
+	for seed := range uint64(4) {
+		links, _ := spokes(4)
+		net := cold(t, seed, links...)
+		net.ShareChannel(3+float64(seed), 30*time.Second)
+		net.RunUntil(time.Minute, func() bool {
+			s := net.Node(nth(0)).Status()
+			if s.Settled && s.Landmark && s.Landmarks == 1 && net.Node("hub").Voltage(net.Node(nth(0)).LandmarkID()) == field.None {
+				t.Fatalf("seed %d: it is settled after %v, though its only friend knows nothing of it", seed, net.Now())
+			}
+			return false
+		})
 	}
 }
