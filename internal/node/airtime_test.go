@@ -212,10 +212,16 @@ func TestMailGoesRoundARadioWhoseAirtimeIsUsedUp(t *testing.T) {
 	}
 }
 
-// The radio is still the best way, and still has the pieces that have gone round it.
 func TestOffersAreTakenBesideAUsedUpRadioWithALongWayRound(t *testing.T) {
-	knownissue.Expect(t, "Offers can be refused beside a radio whose airtime is used up")
 	net := afterADetourByRadio(t, 0, 400*ms)
+	net.Run(30 * time.Second)
+	deliver(t, net, "home", "east", 30*time.Second)
+}
+
+// The radio is still the best way, and still has the pieces that have gone round it.
+func TestOffersAreTakenBesideAUsedUpRadioThatIsStillTheBestWay(t *testing.T) {
+	knownissue.Expect(t, "Offers can be refused beside a radio whose airtime is used up")
+	net := afterADetourByRadio(t, 0, 600*ms)
 	net.Run(30 * time.Second)
 	deliver(t, net, "home", "east", 30*time.Second)
 }

@@ -22,8 +22,7 @@ type street struct {
 	tnc            bool // the modems key up slowly, and then send all that they have
 }
 
-func (s street) play(t *testing.T, name string, seed uint64, span, patience time.Duration) Result {
-	t.Helper()
+func (s street) setup() Setup {
 	m := scenario.NewMedium("air", scenario.KISS, s.kbitPerS)
 	if m.Airtime = cmp.Or(s.airtime, m.Airtime); s.ideal {
 		m.KeyUp, m.Slot = 0, 0
@@ -31,7 +30,21 @@ func (s street) play(t *testing.T, name string, seed uint64, span, patience time
 	if s.tnc {
 		m.KeyUp, m.Slot, m.Burst, m.Frame = 400*time.Millisecond, 100*time.Millisecond, 7, 255
 	}
-	return mustPlay(t, name, Channel(m, s.nodes, s.ring, s.loss), Options{Seed: seed, Span: span, Patience: patience, Bytes: 200})
+	return Channel(m, s.nodes, s.ring, s.loss)
+}
+
+func (s street) play(t *testing.T, name string, seed uint64, span, patience time.Duration) Result {
+	t.Helper()
+	return mustPlay(t, name, s.setup(), Options{Seed: seed, Span: span, Patience: patience, Bytes: 200})
+}
+
+func (s street) simulate(t *testing.T, seed int) *sim.Network {
+	t.Helper()
+	net, err := sim.FromScenario(s.setup().Scenario, sim.Options{Seed: uint64(seed), Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return net
 }
 
 func mustPlay(t *testing.T, name string, s Setup, o Options) Result {

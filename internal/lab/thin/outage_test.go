@@ -2,6 +2,7 @@ package thin
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,6 +108,90 @@ func TestAStartAmidNoiseWithEveryFriendOffEndsInThirtySeconds(t *testing.T) {
 		h.Start(h.mast)
 		if took := h.runAmidNoise(10*time.Minute, func() bool { return h.closed() == nil }, h.mast); took > 30*time.Second {
 			t.Errorf("at %v kbit/s it took %s", kbitPerS, took)
+		}
+	}
+}
+
+// The other homes keep the channel two thirds busy, so the link and the letter's copies wait their turns.
+func TestMailResumesSoonAfterAFadeOnABusyChannel(t *testing.T) {
+	const seeds = 12
+	var took time.Duration
+	for seed := range seeds {
+		h := newHill(t, seed, 6, 5.5)
+		home := h.homes[0]
+		h.runChatting(2*time.Minute, forGood)
+		h.Cut(home, h.mast)
+		h.write(home, h.mast, 12)
+		h.runChatting(time.Duration(1+seed)*time.Minute, forGood)
+		h.Restore(home, h.mast)
+		took += h.runChatting(20*time.Minute, func() bool {
+			return slices.ContainsFunc(h.Inbox(h.mast), func(m sim.Received) bool { return m.From == home })
+		})
+	}
+	if took > seeds*40*time.Second {
+		t.Errorf("it took %s on average", took/seeds)
+	}
+}
+
+func TestAChannelDoesNotFallSilentWhileAFileWaits(t *testing.T) {
+	body := make([]byte, 15_000)
+	rand.NewChaCha8([32]byte{}).Read(body)
+	for seed := range 12 {
+		net := street{nodes: 5, kbitPerS: 2.4, ring: true}.simulate(t, seed)
+		names := net.Names()
+		net.Run(20 * time.Minute)
+		net.Send(names[0], mail.Offer{To: names[2], Body: body, Deadline: time.Hour})
+		net.Run(time.Duration(150+10*seed) * time.Second)
+		net.Kill(names[1])
+		net.Start(names[1])
+		for heardAt := net.Now(); len(net.Inbox(names[2])) == 0; {
+			busy := net.Air().Busy
+			if net.Run(5 * time.Second); net.Air().Busy > busy+time.Second {
+				heardAt = net.Now()
+			} else if net.Now() > heardAt+time.Minute {
+				t.Errorf("seed %d: the channel has been silent since %s", seed, heardAt)
+				break
+			}
+		}
+	}
+}
+
+// The modems are like direwolf's, and each frame takes about a second. Each text needs a link of its own.
+func TestEightFriendsThatAllWriteAsTheyStartSoonHaveTheirLinks(t *testing.T) {
+	const seeds, nodes = 8, 8
+	late := 0
+	for seed := range seeds {
+		net := street{nodes: nodes, kbitPerS: 9.6, tnc: true}.simulate(t, seed)
+		for i, name := range net.Names() {
+			net.Send(name, mail.Offer{To: net.Names()[(i+3)%nodes], Body: []byte("all is well"), Deadline: time.Hour})
+		}
+		net.Run(270 * time.Second)
+		for _, name := range net.Names() {
+			late += 1 - len(net.Inbox(name))
+		}
+	}
+	if late > seeds*nodes/20 {
+		t.Errorf("%d of %d texts took over 270 s", late, seeds*nodes)
+	}
+}
+
+func TestACatchUpDoesNotSpendItsFriendsAirtimeOnProbes(t *testing.T) {
+	for seed, loss := range []float64{0, 0.1} {
+		net := street{nodes: 2, kbitPerS: 9.6, airtime: 10, tnc: true, loss: loss}.simulate(t, seed)
+		friend, home := net.Names()[0], net.Names()[1]
+		net.Run(time.Hour)
+		net.IgnoreInbox(home, true)
+		for i := range 3 {
+			body := make([]byte, 7000)
+			rand.NewChaCha8([32]byte{byte(i)}).Read(body)
+			net.Send(friend, mail.Offer{To: home, Body: body, Deadline: 24 * time.Hour})
+			net.Run(2 * time.Hour)
+		}
+		net.Kill(home)
+		net.Wipe(home)
+		net.Start(home)
+		if net.Run(45 * time.Minute); !net.Node(home).Status().Mail.CaughtUp {
+			t.Errorf("with a loss of %v, it has not caught up on 21 kB", loss)
 		}
 	}
 }

@@ -31,6 +31,7 @@ const (
 	// patientRounds is about the longest that a frame and its answer wait for a busy channel.
 	patientRounds = 4
 	usualHops     = 3 // on one channel
+	lullTimeouts  = 4 // so that links have repeated what was lost
 )
 
 // air is how long a packet holds the channel. A modem may take far longer to key up than for the bytes, and its owner seldom says so.
@@ -104,8 +105,38 @@ func (m *medium) timeAnswer(now, arrived time.Duration, f *flight, in *frame, ba
 
 // noteSound takes the start of any frame.
 func (m *medium) noteSound(began time.Duration) {
-	if began > m.quietSince()+2*m.timeout(began) {
+	if m.noteLull(began); began > m.quietSince()+m.longestPause(began) {
 		m.busySince = began
+	}
+}
+
+// heardWhenBusy is true of a channel on which a node that has a packet soon sends it. With a limit on airtime, it may have to save up first.
+func (m *medium) heardWhenBusy() bool { return m.runsTrains() && m.Airtime == 0 }
+
+// longestPause is the longest silence within a spell. On a channel, all who wait have had their turns by then.
+func (m *medium) longestPause(now time.Duration) time.Duration {
+	if m.heardWhenBusy() {
+		return time.Duration(1+len(m.lineup.waiting)) * m.silence()
+	}
+	return 2 * m.timeout(now)
+}
+
+// lullAt is when a silence will have shown that no packet is on its way, however long the last spell was. It is Never if timers
+// would gain little by that.
+func (m *medium) lullAt() time.Duration {
+	if !m.heardWhenBusy() {
+		return wire.Never
+	}
+	if lull := lullTimeouts * (m.silence() + m.ackWait()); m.spell.Length >= lull {
+		return m.quietSince() + lull
+	}
+	return wire.Never
+}
+
+// noteLull forgets the last spell, if that time has come.
+func (m *medium) noteLull(now time.Duration) {
+	if now >= m.lullAt() {
+		m.spell = Fading{}
 	}
 }
 
@@ -120,6 +151,9 @@ func (m *medium) noteSpell(now time.Duration) {
 
 // wait is how long a packet and its reply may lately have waited for the channel. None waits longer than a spell lasts.
 func (m *medium) wait(now time.Duration) time.Duration {
+	if now >= m.lullAt() {
+		return 2 * m.timing().KeyUp
+	}
 	return m.spell.Left(max(now, m.spell.At), m.patience()) + 2*m.timing().KeyUp
 }
 
@@ -133,8 +167,9 @@ func (l *Link) MediumWait(now time.Duration) time.Duration {
 	if m.Airtime == 0 {
 		return m.wait(now)
 	}
-	// Both ends run short together, and each of their packets then waits for others that are being saved up for.
-	return m.wait(now) + 4*l.set.airWait(m.endpoint, m.reserve()+m.OnAir(m.MTU))
+	// When either end runs short, each of its packets waits for others that are being saved up for.
+	need := m.reserve() + m.OnAir(m.MTU)
+	return m.wait(now) + 4*max(l.set.airWait(m.endpoint, need), m.saving(l.turns.friendOwes.Owed(now), need))
 }
 
 // MediumWait is the least of its links'.

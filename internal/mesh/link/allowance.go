@@ -79,7 +79,20 @@ func (s *Set) airWait(to Endpoint, air time.Duration) time.Duration {
 	if owed == 0 {
 		return 0
 	}
-	return max(0, owed+min(0, to.Transport().earning(air+s.trainAir(to))-AllowanceSpan))
+	return to.Transport().saving(owed, air+s.trainAir(to))
+}
+
+// saving is airWait for an account that is so long from being whole.
+func (t Transport) saving(owed, air time.Duration) time.Duration {
+	return max(0, owed+min(0, t.earning(air)-AllowanceSpan))
+}
+
+// chargeFriend follows the friend's allowance, which is most likely the same as this node's. It adds a quarter for the frames that were lost.
+func (l *Link) chargeFriend(now time.Duration, m *medium) {
+	if m.Airtime > 0 && m.heard > 0 {
+		owed := l.turns.friendOwes.Owed(now) + m.earning(m.OnAir(m.heard))*5/4
+		l.turns.friendOwes, m.heard = Allowance(now+min(owed, AllowanceSpan)), 0
+	}
 }
 
 // frameWait is how long until a frame may go that has so many bytes of a parcel. Mail to one friend does not keep another from linking.

@@ -13,7 +13,9 @@ import (
 type census struct {
 	voices []voice // the latest first
 	hints  []hint  // likewise
-	use    channelUse
+
+	inUse      bool // some station has been heard since the node began to listen
+	handshakes int  // that have been answered since then
 }
 
 type voice struct {
@@ -26,16 +28,6 @@ type hint struct {
 	index  uint16
 	number byte
 }
-
-// channelUse is what the node has found on a channel since it began to listen.
-type channelUse uint8
-
-const (
-	unheard   channelUse = iota // no station
-	dialled                     // some, but no session
-	linkingUp                   // the first session that it heard of was a new one, as after a blackout
-	running                     // that one was older
-)
 
 const (
 	mostVoices = 512
@@ -62,9 +54,9 @@ func (s *Set) count(now time.Duration, m *medium, packet []byte) {
 	case len(packet) >= sealedHeader && IsSealed(packet):
 		m.hearHint(now, hint{r.Uint16() & shortIndexMask, byte(r.Uint16())})
 	case IsDial(packet) && s.Find(r.ID()) != nil:
-		m.use = max(m.use, dialled)
-	case IsAnswer(packet) && len(packet) >= answerSize && m.use == dialled:
-		m.use = linkingUp
+		m.inUse = true
+	case IsAnswer(packet) && len(packet) >= answerSize:
+		m.handshakes++
 	}
 	for len(m.voices) > 0 && now-m.voices[len(m.voices)-1].heardAt > 3*m.heartbeat() {
 		m.voices = m.voices[:len(m.voices)-1]
@@ -83,23 +75,17 @@ func (c *census) hearHint(now time.Duration, h hint) {
 func (c *census) hearVoice(now time.Duration, index uint16) {
 	c.forget(index)
 	c.voices = slices.Insert(c.voices[:min(len(c.voices), mostVoices-1)], 0, voice{index, now})
-	c.noteSession(running)
-}
-
-func (c *census) noteSession(use channelUse) {
-	if c.use < linkingUp {
-		c.use = use
-	}
+	c.inUse = true
 }
 
 // ChannelUse says of the link's radio channel whether no station has been heard there since the node started, and whether
-// sessions were running on it by then. Both are false with no radio.
+// sessions are heard that must be older than that. Both are false with no radio.
 func (l *Link) ChannelUse() (silent, wasRunning bool) {
 	if l.radio == nil {
 		return false, false
 	}
-	use := l.set.mediumOf(l.radio).use
-	return use == unheard, use == running
+	m := l.set.mediumOf(l.radio)
+	return !m.inUse, len(m.voices) > 2*m.handshakes
 }
 
 func (c *census) forget(index uint16) {

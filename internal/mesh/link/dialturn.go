@@ -41,7 +41,7 @@ func (l *Link) Untried() bool {
 
 // callsRoll reports whether the node's first dials have the channel to themselves. Each then waits only for the answer to the last.
 func (s *Set) callsRoll(m *medium) bool {
-	if m.use == unheard {
+	if !m.inUse {
 		for l := range s.All() {
 			if l.radio == m.endpoint && l.Untried() {
 				return true
@@ -58,7 +58,7 @@ func (l *Link) wanted() bool {
 
 // goesFirst is true of a wanted link, unless its friend seems to be off and others have yet to be tried.
 func (l *Link) goesFirst() bool {
-	if l.handshake.dials >= wantedDials || l.turns.dials >= firstDials && l.radio != nil && l.set.mediumOf(l.radio).use == unheard {
+	if l.handshake.dials >= wantedDials || l.turns.dials >= firstDials && l.radio != nil && !l.set.mediumOf(l.radio).inUse {
 		for other := range l.set.All() {
 			if other.radio == l.radio && other.Untried() {
 				return false

@@ -106,14 +106,17 @@ func (m *medium) measuredTurn() byte {
 // turnInLine is when the line-up lets the node send. It is listed if that is its own turn.
 func (m *medium) turnInLine() (at time.Duration, listed bool) {
 	u := &m.lineup
+	if m.reply == othersReply {
+		at = m.quietSince() + m.replyWait()
+	}
 	ahead := float64(slices.Index(u.waiting, u.self))
 	if listed = ahead >= 0; !listed {
 		if u.cutsIn || len(u.waiting) == 0 {
-			return 0, false
+			return at, false
 		}
 		ahead = float64(len(u.waiting)) + u.lateBy
 	}
-	return m.quietSince() + time.Duration(ahead*float64(m.longestTurn())), listed
+	return max(at, m.quietSince()) + time.Duration(ahead*float64(m.longestTurn())), listed
 }
 
 // passAt is when the node must send, even with nothing to say, since others wait behind it. A reply may be ready by then.

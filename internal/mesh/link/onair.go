@@ -16,7 +16,10 @@ func (l *Link) openOnAir(now time.Duration, m *medium) {
 	s.pingAt, s.pingOwed = now+m.silence(), !s.takesFine || l.pacer.cap.own > 0 // only a frame with no parcel tells those
 	s.offset.given = firstReadings - 1                                          // a friend that misses it asks
 	m.misses, m.dialAt = 0, min(m.dialAt, now)
-	m.noteSession(linkingUp)
+	if m.inUse = true; !l.leads() { // else it has heard the answer
+		m.handshakes++
+	}
+	m.noteReply(ownReply)
 }
 
 // launchOnAir notes the flight of a frame that has just been given to the modem.
@@ -101,6 +104,7 @@ func (s *Set) unblock(m *medium) {
 
 // oweOnAir sets the time of an answer. One to a part waits for the rest, which would collide with it.
 func (l *Link) oweOnAir(now time.Duration, m *medium, f *frame, gap bool) {
+	l.chargeFriend(now, m)
 	switch d := &l.session.owed; {
 	case f.urgency == ackLater && !gap:
 	case f.part+1 < f.parts:

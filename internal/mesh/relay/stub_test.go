@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
-	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/long"
@@ -338,23 +337,11 @@ func twoLargeTowns(t *testing.T, options sim.Options, within time.Duration) {
 	}
 }
 
-// With this seed the towns' books still fill the radios when the first letter leaves.
-var booksStillCross = sim.Options{Seed: 1, Groups: 4, Workers: 1}
-
 func TestTwoLargeTownsFindEachOtherThroughAHamlet(t *testing.T) {
 	long.Test(t)
 	withAndWithoutGroups(t, func(t *testing.T, options sim.Options) {
-		within := 15 * time.Second
-		if options.Seed == booksStillCross.Seed {
-			within = promised
-		}
-		twoLargeTowns(t, options, within)
+		twoLargeTowns(t, options, 15*time.Second)
 	})
-}
-
-func TestMailBetweenTwoLargeTownsPassesTheirBooks(t *testing.T) {
-	knownissue.Expect(t, "Two large towns that share only slow radios fill them with their lists of names")
-	twoLargeTowns(t, booksStillCross, 15*time.Second)
 }
 
 func TestAHamletGetsItsMailBesideNodesThatKnowNoStubs(t *testing.T) {

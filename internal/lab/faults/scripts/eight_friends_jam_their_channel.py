@@ -1,12 +1,13 @@
 """Friends on one radio channel take turns, so their mail moves and the channel does not jam.
 
 Eight nodes that are all friends start together, each with a direwolf at 9,600 bit/s and its default timing. One sends a text at once,
-and then two others do, while the remaining links come up.
+and then each sends one to another.
 
-Right: each text is delivered within 270 s.
+Right: the first text is delivered within 120 s of the start, and all the others within 600 s more.
 FAULT_CONTROL=1 has two nodes.
 """
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 from handrig import Node, private_namespaces, until, verdict
 
@@ -21,6 +22,8 @@ for (me, device), (friend, _) in itertools.permutations(zip(nodes, air.devices),
 for node in nodes:
     node.start()
 need(until(30, lambda: all(node.status() for node in nodes)), "all run")
-took = [arrives(nodes[i % count], nodes[(i + 3) % count], 270)[0] for i in range(3)]
+first, _ = arrives(nodes[0], nodes[count // 2], 120)
+with ThreadPoolExecutor(count) as pool:
+    others = [took for took, _ in pool.map(lambda i: arrives(nodes[i], nodes[(i + 3) % count], 600), range(count))]
 need(air.late < air.ticks / 20, "the sound was on time")
-verdict(None not in took, f"the texts took {took} s; radios sent together for {100 * air.both / max(1, air.busy):.0f}% of the busy time")
+verdict(first is not None and None not in others, f"the first text took {first} s, and the others {others}; radios sent together for {100 * air.both / max(1, air.busy):.0f}% of the busy time")

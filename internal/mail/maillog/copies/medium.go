@@ -29,12 +29,13 @@ type Medium struct {
 	WasRunning bool // others had sessions there as this boot began, so it follows no blackout
 }
 
-// SetMedium takes that of the link to a friend.
-func (fs *Friends) SetMedium(now time.Duration, name identity.Name, m Medium) {
+// SetMedium takes that of the link to a friend. It reports a lull: most of the wait has gone at once, and timers that allow for it are too long.
+func (fs *Friends) SetMedium(now time.Duration, name identity.Name, m Medium) (lull bool) {
 	f := fs.roster.friend(name)
 	if f == nil {
-		return
+		return false
 	}
+	lull = m.Wait+lastRetry < f.mediumWait/2
 	// The wait rises with each burst of frames and then fades. If every rise counted, a channel in use would put a retry off for good.
 	if m.Wait > f.allowedWait && f.owes() && f.retryAt > now {
 		f.retryAt, f.allowedWait = f.retryAt+m.Wait-f.allowedWait, m.Wait
@@ -45,6 +46,10 @@ func (fs *Friends) SetMedium(now time.Duration, name identity.Name, m Medium) {
 	} else if f.dialledAt == wire.Never {
 		f.dialledAt, fs.dirty = now+m.Wait, true
 	}
+	if lull {
+		f.retryAt, f.allowedWait, fs.dirty = min(f.retryAt, max(now, f.timeoutAt(now))), m.Wait, true
+	}
+	return lull
 }
 
 // dialsEnd is when all friends that are dialled in turn have had as long to answer as a start gives others. It is 0 with none.
