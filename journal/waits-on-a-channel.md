@@ -55,7 +55,7 @@ A friend with a higher limit is taken to be short too soon, so a retry after its
 - **Five nodes on UDP radio bridges of 4 kbit/s** all become landmarks before they hear of each other. Their books take 112 s on average, and half of the texts that are offered after 72 s are late. A longer first turn would leave three landmarks, and was not tried.
 - **1,200 bit/s with 1% airtime and 10% loss (KT8).** 53 of 120 first texts come within 10 minutes. The sender's part of a start is about 970 bytes in six frames, or 8.1 s of the 9 in hand. A lost frame of 370 bytes costs 2.7 s, which take 9 minutes to come back, and a third of starts lose two frames or more (reasoned).
   So 10 minutes need a smaller start. The hours come from pings that the friend cannot afford to answer, which count as loss and end the session. None of these moved the mean of 21 minutes by over two, or the slowest tenth from about an hour: spacing pings by their cost, holding answers until they can be paid for, and both with a longer life for sessions. That last alone left one seed stuck for 12 hours.
-- **Offers beside a used-up radio (KT8).** They are taken with a way round of 0.8 s, in 10 of 10 seeds, and refused with 1.2 s. A relay cannot know that its scouts have arrived. The script of a spare radio held in 5 of 5 runs. It offers in the instant of the repair, when no node can tell that from a lasting cut, so a 429 then is no fault.
+- **Offers beside a used-up radio (KT8).** They are taken with a way round of 0.8 s, in 10 of 10 seeds, and refused with 1.2 s. A relay cannot know that its scouts have arrived. The script of a spare radio held in 6 of 6 runs. It offers in the instant of the repair, when no node can tell that from a lasting cut, so a 429 then is no fault.
 - **Gates that idle a thin bridge (KU16)** were not changed. [Both rules that were tried](seeds-that-passed-by-luck.md#gates-idled-bridges-that-a-flood-needed) broke another case.
 
 **Two large towns (KT14)** no longer show their issue: in 11 seeds no first letter took over 14.5 s, and the seed that had failed takes 7.5. With seed 4 and four groups their cold start never comes to rest in the test's time, also without these changes. That was not traced.

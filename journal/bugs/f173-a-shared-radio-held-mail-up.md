@@ -6,7 +6,7 @@
 |---|---|---|---|
 | Other people's frames kept a link down after a fade. | A quarter of random frames look like short packets, and each counted as a station. Dials in vain are spaced by that count. | A lone packet counts only if it follows one with the same index and a slightly lower number. A train counts if all of it parses. Old voices are dropped at any frame. | Up to 104 s; under 30 |
 | An offer got no answer once the only friend had faded on a busy channel. | A friend counts as answering for twice the medium's wait, so that no third gets a copy. The client waited for that too. | If no friend that owes an answer has made progress for 30 s, records are confirmed with no copy. The friend still counts as answering, so no further copy is sent, and the letter still waits to be safe. | 117 to 136 s; 30 |
-| A restart beside friends that were all off kept mail closed. | The start waited for three dials of each friend, and each dial for a random silence. | Until a station is heard, dials follow each other after three exchanges, and the start ends after 27 s at most. Once one is heard, the old wait holds, and the status gives that as the cause. | 184 to 320 s; at most 27 |
+| A restart beside friends that were all off kept mail closed. | The start waited for three dials of each friend, and each dial for a random silence. | While no station is heard, dials follow each other after three exchanges, and the start ends after 27 s of that. Otherwise the old wait holds, and the status gives that as the cause. At first any frame since the boot counted, so the friends' last ones kept mail closed. | 184 to 320 s; at most 27 |
 | KU2: an old image went unnoticed on a crowded channel, if a friend that had just restarted answered first. | Such an answer ended the wait even if it knew less than the disk, so that a blackout ends quickly. | That no longer holds if the node hears more sessions than the handshakes that it has heard explain, since this is then no blackout. Going by the first session alone missed 2 of 8 seeds. | 7 of 8 seeds; none |
 | KU20: `bad_packets` counted others' frames. | | No frame of a radio counts, since it may be anybody's. | |
 

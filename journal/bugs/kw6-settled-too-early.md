@@ -8,4 +8,4 @@
 
 **Tests.** `TestLandmarksThatHaveYetToHearOfEachOtherAreNotSettled`, and `TestNodesOnASharedChannelAreNotSettledWhileTheirBooksFillIt`, which was expected to fail.
 
-**Left.** The script held in 3 of 4 runs. In the other, two first texts took 33 and 34 s: the nodes can reach each other at 70 s, but records cross for up to 45 s more. To wait for those gave no late text in the simulator, and a start of 95 s, where the script allows 90.
+**Left.** The script held in 3 of 5 runs. In the others, one or two first texts were late, by 3 and 4 s in one: the nodes can reach each other at 70 s, but records cross for up to 45 s more. To wait for those gave no late text in the simulator, and a start of 95 s, where the script allows 90.

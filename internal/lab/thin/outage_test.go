@@ -112,6 +112,22 @@ func TestAStartAmidNoiseWithEveryFriendOffEndsInThirtySeconds(t *testing.T) {
 	}
 }
 
+func TestAStartEndsSoonAfterTheLastStationHasGoneOff(t *testing.T) {
+	for seed := range 4 {
+		v := newVillage(t, seed)
+		v.runBusy(time.Minute, (*village).crowd)
+		v.Kill(v.home)
+		v.Start(v.home)
+		v.Run(time.Second)
+		for i := range villagers - 1 {
+			v.Kill(v.friend(i))
+		}
+		if !v.RunUntil(30*time.Second, func() bool { return v.closed() == nil }) {
+			t.Errorf("seed %d: %v", seed, v.closed())
+		}
+	}
+}
+
 // The other homes keep the channel two thirds busy, so the link and the letter's copies wait their turns.
 func TestMailResumesSoonAfterAFadeOnABusyChannel(t *testing.T) {
 	const seeds = 12

@@ -14,8 +14,8 @@ type census struct {
 	voices []voice // the latest first
 	hints  []hint  // likewise
 
-	inUse      bool // some station has been heard since the node began to listen
-	handshakes int  // that have been answered since then
+	stationAt  time.Duration // when one was last heard, or 0
+	handshakes int           // that have been answered since the node began to listen
 }
 
 type voice struct {
@@ -54,7 +54,7 @@ func (s *Set) count(now time.Duration, m *medium, packet []byte) {
 	case len(packet) >= sealedHeader && IsSealed(packet):
 		m.hearHint(now, hint{r.Uint16() & shortIndexMask, byte(r.Uint16())})
 	case IsDial(packet) && s.Find(r.ID()) != nil:
-		m.inUse = true
+		m.stationAt = now
 	case IsAnswer(packet) && len(packet) >= answerSize:
 		m.handshakes++
 	}
@@ -75,17 +75,17 @@ func (c *census) hearHint(now time.Duration, h hint) {
 func (c *census) hearVoice(now time.Duration, index uint16) {
 	c.forget(index)
 	c.voices = slices.Insert(c.voices[:min(len(c.voices), mostVoices-1)], 0, voice{index, now})
-	c.inUse = true
+	c.stationAt = now
 }
 
-// ChannelUse says of the link's radio channel whether no station has been heard there since the node started, and whether
-// sessions are heard that must be older than that. Both are false with no radio.
-func (l *Link) ChannelUse() (silent, wasRunning bool) {
+// ChannelUse says when a station was last heard on the link's radio channel, or 0, and whether sessions are heard there that
+// must be older than this node's start.
+func (l *Link) ChannelUse() (heardAt time.Duration, wasRunning bool) {
 	if l.radio == nil {
-		return false, false
+		return 0, false
 	}
 	m := l.set.mediumOf(l.radio)
-	return !m.inUse, len(m.voices) > 2*m.handshakes
+	return m.stationAt, len(m.voices) > 2*m.handshakes
 }
 
 func (c *census) forget(index uint16) {

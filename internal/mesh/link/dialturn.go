@@ -41,7 +41,7 @@ func (l *Link) Untried() bool {
 
 // callsRoll reports whether the node's first dials have the channel to themselves. Each then waits only for the answer to the last.
 func (s *Set) callsRoll(m *medium) bool {
-	if !m.inUse {
+	if m.dialsIntoSilence() && s.isolated() {
 		for l := range s.All() {
 			if l.radio == m.endpoint && l.Untried() {
 				return true
@@ -51,6 +51,11 @@ func (s *Set) callsRoll(m *medium) bool {
 	return false
 }
 
+// dialsIntoSilence reports whether no station has been heard since well before the last dial.
+func (m *medium) dialsIntoSilence() bool {
+	return m.stationAt == 0 || m.dialledAt > m.stationAt+m.silence()+m.ackWait()
+}
+
 // wanted reports whether somebody waits for the link's next dial.
 func (l *Link) wanted() bool {
 	return l.turns.wantedDials > 0 || l.session != nil && (len(l.session.unacked) > 0 || l.pressing())
@@ -58,7 +63,7 @@ func (l *Link) wanted() bool {
 
 // goesFirst is true of a wanted link, unless its friend seems to be off and others have yet to be tried.
 func (l *Link) goesFirst() bool {
-	if l.handshake.dials >= wantedDials || l.turns.dials >= firstDials && l.radio != nil && !l.set.mediumOf(l.radio).inUse {
+	if l.handshake.dials >= wantedDials || l.turns.dials >= firstDials && l.radio != nil && l.set.callsRoll(l.set.mediumOf(l.radio)) {
 		for other := range l.set.All() {
 			if other.radio == l.radio && other.Untried() {
 				return false

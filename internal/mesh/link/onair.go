@@ -16,7 +16,7 @@ func (l *Link) openOnAir(now time.Duration, m *medium) {
 	s.pingAt, s.pingOwed = now+m.silence(), !s.takesFine || l.pacer.cap.own > 0 // only a frame with no parcel tells those
 	s.offset.given = firstReadings - 1                                          // a friend that misses it asks
 	m.misses, m.dialAt = 0, min(m.dialAt, now)
-	if m.inUse = true; !l.leads() { // else it has heard the answer
+	if m.stationAt = now; !l.leads() { // else it has heard the answer
 		m.handshakes++
 	}
 	m.noteReply(ownReply)

@@ -50,7 +50,7 @@ func (g *Guard) describe(now time.Duration) *mail.Closed {
 		closed.Cause = `its folder may be an image from before its first run: add a friend. If it has never run and is to work alone, give its own name to "voltmesh friend give-up"`
 	case now >= g.StallsAt():
 		closed.Cause = "its folder may be an image from before its first run, which any one friend can tell. If it has never run, give its friends up"
-	case closed.Cause == "" && g.phase == starting && g.dialsEnd() > g.openAt+silentDials+openAfterBoot:
+	case closed.Cause == "" && g.phase == starting && g.dialsEnd() > g.openAt-openAfterBoot+longestSilence:
 		closed.Cause = mail.CallingInTurn
 	case closed.Cause == "":
 		closed.Cause = mail.JustStarted

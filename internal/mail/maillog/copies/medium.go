@@ -15,8 +15,8 @@ import (
 const (
 	// longestDials bounds that wait, since a radio with no airtime left cannot dial.
 	longestDials = 5 * time.Minute
-	// silentDials does while no station is heard. Dials follow each other closely then, and the start ends within 30 s.
-	silentDials = 7 * time.Second
+	// A start that no friend has answered ends once no station has been heard for this long. Dials follow each other closely meanwhile.
+	longestSilence = 27 * time.Second
 )
 
 // A Medium is what the link to a friend shares with the node's other links: a radio channel or a narrow uplink.
@@ -25,8 +25,8 @@ type Medium struct {
 	Wait    time.Duration // of a packet and its reply
 	Untried bool          // the link's first dials have yet to get their turns
 
-	Silent     bool // no station has been heard there in this boot
-	WasRunning bool // others had sessions there as this boot began, so it follows no blackout
+	HeardAt    time.Duration // when a station was last heard there, or 0
+	WasRunning bool          // others had sessions there as this boot began, so it follows no blackout
 }
 
 // SetMedium takes that of the link to a friend. It reports a lull: most of the wait has gone at once, and timers that allow for it are too long.
@@ -40,7 +40,7 @@ func (fs *Friends) SetMedium(now time.Duration, name identity.Name, m Medium) (l
 	if m.Wait > f.allowedWait && f.owes() && f.retryAt > now {
 		f.retryAt, f.allowedWait = f.retryAt+m.Wait-f.allowedWait, m.Wait
 	}
-	f.silentChannel, f.runningChannel = m.Silent, m.WasRunning
+	f.channelHeardAt, f.runningChannel = m.HeardAt, m.WasRunning
 	if f.shared, f.mediumWait = m.Shared, m.Wait; m.Untried {
 		f.dialledAt = wire.Never
 	} else if f.dialledAt == wire.Never {
@@ -56,11 +56,11 @@ func (fs *Friends) SetMedium(now time.Duration, name identity.Name, m Medium) (l
 func (g *Guard) dialsEnd() (at time.Duration) {
 	for _, f := range g.roster.friends {
 		if f.dialledAt != 0 && !f.met && g.mayWitness(f) {
-			longest := longestDials
-			if f.silentChannel {
-				longest = silentDials
+			end := min(f.dialledAt, g.openAt+longestDials) + openAfterBoot
+			if !g.friends.heard {
+				end = min(end, max(g.openAt-openAfterBoot, f.channelHeardAt)+longestSilence)
 			}
-			at = max(at, min(f.dialledAt, g.openAt+longest)+openAfterBoot)
+			at = max(at, end)
 		}
 	}
 	return at
