@@ -24,12 +24,12 @@ func (j *judge) waysToDeliver(row int, toAccept bool) [][]need {
 	}
 	for _, own := range from.losses {
 		if own.To <= j.messages[row].offered && !j.behindOldRow(row, own) {
-			ways = append(ways, slices.Concat(always, j.toOpenHalf(r.From, own.To), []need{clearOf(to.behind)}))
+			ways = append(ways, slices.Concat(always, j.toOpenHalf(r.From, own), []need{clearOf(to.behind)}))
 		}
 	}
 	for _, own := range to.losses {
 		if !j.underWayAt(row, own, j.h.End) {
-			ways = append(ways, slices.Concat(always, j.toOpenHalf(r.To, own.To), j.toClaim(row, own)))
+			ways = append(ways, slices.Concat(always, j.toOpenHalf(r.To, own), j.toClaim(row, own)))
 		}
 	}
 	return ways
@@ -45,32 +45,49 @@ func (j *judge) firstOwed(row int, toAccept bool, first, last time.Duration) tim
 }
 
 // toOpenHalf lists what a node needs in order to work after a loss, until it loses its disk again: room, and one friend with room.
-func (j *judge) toOpenHalf(node int, lost time.Duration) []need {
-	l := &j.lives[node]
+func (j *judge) toOpenHalf(node int, own loss) []need {
+	l, lost := &j.lives[node], own.To
 	var friends []need
 	for _, e := range j.edges[node] {
 		if j.s.Links[e.Link].Usable() && !j.cramped(node, e) {
 			friends = append(friends, clearOf(j.timeline.Links[e.Link], j.lives[e.Friend].full, j.unlisted[0][e.Link], j.unlisted[1][e.Link]))
 		}
 	}
-	again := j.firstLoss(node, lost, func(own loss) bool { return own.To > lost })
-	return []need{between(lost, min(again, j.crowdedAt(node, lost))), clearOf(l.full), anyOf(friends...)}
+	again := j.firstLoss(node, lost, func(next loss) bool { return next.To > lost })
+	return []need{between(lost, min(again, j.crowdedAt(node, own))), clearOf(l.full), anyOf(friends...)}
 }
 
 // crowdedAt is when a small disk may have no room for more mail while its node is half open after a loss. Such a node frees
-// nothing, and keeps back the size of its past and half of the rest. A log may take twice as much as its mail.
-func (j *judge) crowdedAt(node int, lost time.Duration) time.Duration {
-	room := j.s.Nodes[node].DiskBytes
+// nothing, and keeps back the size of its past and half of the rest. A log may take twice as much as its mail, and have
+// some freed bodies that no trim has dropped.
+func (j *judge) crowdedAt(node int, own loss) time.Duration {
+	room, untrimmed := j.s.Nodes[node].DiskBytes, 384<<10
 	if room == 0 {
 		return forever
 	}
 	for _, row := range j.rowsAt()[node] {
-		r := j.s.Traffic[row]
+		r, m := j.s.Traffic[row], &j.messages[row]
+		if m.answer != history.Accepted && !m.unsure {
+			continue
+		}
+		if j.freedBy(node, row, own.killed-resumeWithin) {
+			r.Bytes = min(r.Bytes, untrimmed)
+			untrimmed -= r.Bytes
+		}
 		if room -= 2 * int64(wireBytes(r.Bytes)); room < 0 {
-			return max(lost, r.At)
+			return max(own.To, r.At)
 		}
 	}
 	return forever
+}
+
+// freedBy reports whether one end of a row has let go of its body by a time.
+func (j *judge) freedBy(node, row int, by time.Duration) bool {
+	m := &j.messages[row]
+	if j.s.Traffic[row].To == node {
+		return m.arrived <= by
+	}
+	return m.settled <= by
 }
 
 // between is met from one time until another.

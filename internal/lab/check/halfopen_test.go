@@ -180,6 +180,14 @@ func TestARepeatGetsItsOutcomeAnewOnlyOnceThatIsForgotten(t *testing.T) {
 		"false_status: it is remembered": func(r run) { again(r, 640_000, 999, true) },
 		"false_status: a larger disk":    func(r run) { again(r, 1<<20, 1000, true) },
 		"false_status: no repeat":        func(r run) { again(r, 640_000, 1000, false) },
+		"false_status: one more was refused": func(r run) {
+			again(r, 640_000, 999, true)
+			r.offer(5, 0, 2, history.Rejected)
+		},
+		"false_status: one more ended after the repeat": func(r run) {
+			again(r, 640_000, 999, true)
+			r.send(49, 0, 2).deliver(51)
+		},
 	})
 }
 
@@ -190,5 +198,32 @@ func TestAHalfOpenNodeOwesNewMailUntilItsSmallDiskIsCrowded(t *testing.T) {
 		r.send(10, 1, 2).sized(60_000).deliver(20)
 		r.send(100, 0, 2).deadline(900).deliver(311)
 		r.expect(t, want...)
+	}
+}
+
+func TestMailThatWasFreedDoesNotCrowdAHalfOpenNode(t *testing.T) {
+	forty := func(each func(r run)) func(run) {
+		return func(r run) {
+			r.s.Nodes[2].DiskBytes = 2 << 20
+			for range 40 {
+				each(r)
+			}
+			r.send(100, 0, 2).deadline(900).deliver(311)
+		}
+	}
+	for name, c := range map[string]struct {
+		play func(run)
+		want []string
+	}{
+		"it was read long before":      {forty(func(r run) { r.send(10, 1, 2).sized(60_000).deliver(20) }), []string{"late_resume"}},
+		"it was delivered long before": {forty(func(r run) { r.send(10, 2, 1).sized(60_000).deliver(20) }), []string{"late_resume"}},
+		"it was read just before":      {forty(func(r run) { r.send(40, 1, 2).sized(60_000).deliver(50) }), nil},
+		"it came afterwards":           {forty(func(r run) { r.send(95, 1, 2).sized(60_000).deliver(99) }), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := drowned(t, 300)
+			c.play(r)
+			r.expect(t, c.want...)
+		})
 	}
 }

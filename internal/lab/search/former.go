@@ -13,7 +13,7 @@ import (
 )
 
 // A restored node waits for good if only former friends have its latest copies. The checker excuses nothing for that.
-// Unless it had a wrong answer, the scenario is played again with an owner who gives those up, as the status tells her to, and that run is judged.
+// Unless it had a wrong answer or a loss elsewhere, the scenario is played again with an owner who gives those up, as the status tells her to, and that run is judged.
 
 // giveUpsOfFormerFriends returns those that nodes ask for at the end of a run, if the friendship had indeed ended.
 func giveUpsOfFormerFriends(net *sim.Network, s *scenario.Scenario) (giveUps []scenario.Fault) {
@@ -44,9 +44,13 @@ func giveUpsOfFormerFriends(net *sim.Network, s *scenario.Scenario) (giveUps []s
 	return giveUps
 }
 
-// mayOnlyWait reports whether a run failed, and a wait for good can explain that. It looks like a loss, but never like a wrong answer.
+// mayOnlyWait reports whether a run failed, and a wait for good can explain that. It looks like a loss of the waiting
+// node's own mail, but never like a wrong answer.
 func (r *Result) mayOnlyWait() bool {
-	return len(r.Problems) > 0 && !slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Harm == report.Wrong })
+	elsewhere := func(ends [2]string) bool {
+		return !slices.ContainsFunc(r.giveUps, func(f scenario.Fault) bool { return slices.Contains(ends[:], r.Nodes[f.Target].Name) })
+	}
+	return len(r.Problems) > 0 && !slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Harm == report.Wrong }) && !slices.ContainsFunc(r.lostBetween, elsewhere)
 }
 
 func withFaults(s *scenario.Scenario, more []scenario.Fault) *scenario.Scenario {

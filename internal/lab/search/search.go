@@ -41,7 +41,8 @@ type Result struct {
 	Roles    rolecheck.Counts
 	Problems []Problem // the worst first
 
-	giveUps []scenario.Fault // see giveUpsOfFormerFriends
+	giveUps     []scenario.Fault // see giveUpsOfFormerFriends
+	lostBetween [][2]string      // the ends of each loss
 }
 
 // Run plays a trial to the end of its faults and beyond, and judges it. If the worst that happened is lateness, it plays
@@ -113,7 +114,7 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 		result.found(report.Wrong, "error", err)
 		return result, nil
 	}
-	result.giveUps = giveUpsOfFormerFriends(net, s)
+	result.giveUps, result.lostBetween = giveUpsOfFormerFriends(net, s), result.Report.LostBetween
 	for _, e := range result.Report.Examples {
 		result.found(e.Harm, e.Violation, e)
 	}
@@ -126,7 +127,9 @@ func (t Trial) play(s *scenario.Scenario, log func(time.Duration, identity.Name,
 		findings, result.Apps = shelter.Judge(net, h)
 	}
 	for _, f := range findings {
-		result.found(f.Harm, f.Kind, f.What)
+		if result.found(f.Harm, f.Kind, f.What); f.Harm == report.Loss {
+			result.lostBetween = append(result.lostBetween, [2]string{string(f.At)})
+		}
 	}
 	if t.Aim == AtOffice && len(result.Problems) == 0 {
 		watch.finish()
