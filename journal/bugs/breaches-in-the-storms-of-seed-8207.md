@@ -19,6 +19,15 @@ The third is the checker's mistake: the letter was listed, and failed 0.3 s afte
 
 Those two towns were played once more, at 7e64a2ea. `floods` held, and the second and fifth rows did not recur, so they stay untraced. The first recurred twice, and the one letter that was traced had [a cause of its own](a-silence-failed-a-dormant-guests-letter.md), which is fixed. `drown-and-more` also showed [a new wrong order](a-renewed-guests-second-reader-got-mail-out-of-order.md), which is fixed.
 
+Ten towns of seeds 8311 and 8412 followed, with 38,386 messages. Six held. None of the other four has a test:
+
+| Seed and town | How it showed | Reading |
+|---|---|---|
+| 8311 `drown-and-more` | A bulletin ended early at every node. | The rig revoked its drowned sender just then, which ends its bulletins. The checker does not know of that. |
+| 8311 `drown-in-a-storm` | A letter for nobody at a drowned node failed early. | It looks like the known issue of a dormant person's mail. Not traced. |
+| 8412 `drown-and-more` | A role's letter went from `delivered` to `unknown` at its restored sender. | That had one link up as it drowned, and the friend that drowned with it was the member. It looks like "The last copy". Not traced. |
+| 8412 `drown` | A batch had a 202 after a 429 for the same name. | The 202 was for a key that had been accepted before its sender's restore. Not traced. |
+
 ## Later
 
 The records are gone, so these are the likeliest causes, and no proofs.
