@@ -418,7 +418,11 @@ func TestALaterHoldersTokenKeepsTheLastOnesMailFromHerAfterAGiveUp(t *testing.T)
 		}
 		w.each(w.Start, "c1", "c2")
 		w.Run(2 * resumption)
-		if w.has("", "hers", "new"); w.ana().Tray != laterTray || !w.ana().Successor {
+		want := []string{"hers", "new"}
+		if name == "given up first" { // she was made the next holder, so what comes back has a stand-in
+			want = want[1:]
+		}
+		if w.has("", want...); w.Node("clinic").Tray(laterTray).Empty() || !w.ana().Successor {
 			t.Errorf("%s: she is %+v", name, w.ana())
 		}
 	}
@@ -434,6 +438,36 @@ func TestAnEarlierHoldersTokenTakesNobodysMailAfterAGiveUp(t *testing.T) {
 			w.renew(earlierTray | mail.OnLoan)
 		}
 		w.givesUp("c3")
+		w.renew(earlierTray | mail.OnLoan)
+		w.has("", "hers")
+	}
+}
+
+// The second Ana was added while the first one's row was at a friend that was away, so her row lists no earlier holder.
+func TestATokenOfAHolderThatTheRowNeverKnewOpensNoneOfHerMail(t *testing.T) {
+	for _, halfOpen := range []bool{true, false} {
+		w := guesthouse{halfOpenTowns(t, 1)}
+		w.each(w.Kill, "c2", "c3")
+		w.add(earlierTray)
+		w.become(resumption, "delivered", w.offer("the first one's"))
+		w.each(w.Kill, "clinic", "c1")
+		w.Wipe("clinic")
+		w.each(w.Start, "clinic", "c2", "c3")
+		w.opensHalf("clinic")
+		w.givesUp("c1")
+		w.add(laterTray)
+		w.deliver("hers")
+		w.Kill("clinic")
+		if w.RestoreBackup("clinic"); halfOpen {
+			w.Start("clinic")
+			w.opensHalf("clinic")
+			w.Run(5 * time.Second)
+			w.renew(earlierTray | mail.OnLoan)
+			w.becomesWhole("c1")
+		} else {
+			w.becomesWhole("c1", "clinic")
+		}
+		w.Run(2 * resumption)
 		w.renew(earlierTray | mail.OnLoan)
 		w.has("", "hers")
 	}

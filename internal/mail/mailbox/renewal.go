@@ -88,8 +88,8 @@ func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(err
 	case err != nil, !log.HalfOpen() && (!later || awake != nil || t.at.Term >= log.Era()):
 		done(awake)
 		return
-	case !log.HalfOpen(): // her row is lost, and the earlier holder's mail gets a stand-in name
-		t = tenancy{Person: mail.Person{Name: t.Name, Tray: token}, passing: sinceLoss, standing: proven, left: t.left}
+	case !log.HalfOpen(): // she may be either of two, so she is the next holder, and their mail gets stand-in names
+		t = tenancy{Person: mail.Person{Name: t.Name, Tray: p.newTray(t.Name, log.Head())}, passing: sinceLoss, left: t.left}
 	case awake == nil: // a repeat waits for the copies too
 	case t.Tray.Personal() && t.Tray == holder.Tray && t.standing < guessed:
 		if t.standing = proven; t.since != 0 { // its reading is of the lost clock
@@ -116,12 +116,24 @@ func (p People) RenewHolder(now time.Duration, holder mail.Person, done func(err
 	}
 }
 
-// isLater reports whether a token's tray got a name after its row was written. A row lists the earlier holders, so even a
-// token from an old copy of the folder can show that. One that was lost with earlier history has a stand-in from then.
+// isLater reports whether a token's tray may have got a name after its row was written, as the log knows of no such holder.
+// She may also be an earlier one, of a branch that the row's writer never saw. One that an earlier loss took has a stand-in from then.
 func (p People) isLater(now time.Duration, tray mail.Tray, t tenancy) bool {
 	standIn, _ := p.lastKnown(now, tray.StandInName())
 	return tray.Personal() && tray != t.Tray && len(t.left) < mostLeft && !slices.Contains(slices.Concat(t.left, t.joined), tray) &&
-		!p.hasTombstone(tray) && (standIn.Name == "" || standIn.at.Term >= p.box.log.Era())
+		!p.hasTombstone(tray) && p.rowsWith(t.Name, tray) == 0 && (standIn.Name == "" || standIn.at.Term >= p.box.log.Era())
+}
+
+// rowsWith counts the versions of a name's row that give it that tray.
+func (p People) rowsWith(name string, tray mail.Tray) (count int) {
+	if p.box.state != nil {
+		for _, row := range p.box.state.Versions(keyOfName(name)) {
+			if p.read(row).Tray == tray {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (p People) freedSinceLoss(name string) bool {
@@ -142,6 +154,9 @@ func (p People) holder(latest tenancy) tenancy {
 	}
 	sorts.By(rows, func(a, b state.Row) int { return p.box.log.Key(b.At).Compare(p.box.log.Key(a.At)) })
 	t := latest
+	if t.standing == traced && p.rowsWith(t.Name, t.Tray) > 1 { // the token's own row is back, so their order decides
+		t.standing = guessed
+	}
 	for _, row := range rows {
 		switch earlier := p.read(row); {
 		case earlier.at == latest.at:
