@@ -101,6 +101,10 @@ func (s *server) inbox(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A page that filled the memory would be cut off by any other call, and its reader might never get through.
+	if third := s.memory.size / 3; inboxBytes(most, min(most*mail.MaxBody, mail.PageBytes)) > third {
+		most = min(most, third/(entryBytes+mail.MaxBody)-2) // two are for the buffer
+	}
 	look, err := s.inboxOf(r)
 	if err != nil {
 		return nil, err

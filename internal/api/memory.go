@@ -13,7 +13,7 @@ import (
 const (
 	// maxMemory is the most that all calls together may hold in bodies and pages. It has room for three of the largest pages.
 	maxMemory = 16 << 20
-	// leastMemory has room for one.
+	// leastMemory is for a small router, whose pages of the inbox are shorter.
 	leastMemory = maxMemory / 3
 	// smallBody is not counted, so a short message never waits. A connection's own buffers are twice as large.
 	smallBody = 4 << 10

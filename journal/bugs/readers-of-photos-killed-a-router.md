@@ -6,6 +6,8 @@
 
 **Cause.** Answers shared 16 MiB on any machine, which is three pages of the inbox. Only the bodies of requests followed the node's budget.
 
-**Fix.** Answers get half of the memory for mail, and at least one page's worth. The other readers get a message at a time. The same run takes 24.7 MiB.
+**Fix.** Answers get half of the memory for mail, and at least 5.3 MiB. A page of the inbox takes a third of that at most, which is 24 messages on a router. The same run takes 24.7 MiB.
 
-**Test.** The script `readers_of_photos_kill_a_small_router`.
+**The first form** kept pages of 4 MiB. A second tester showed that any open page then cut a slow reader off at each try, so that it never got its mail.
+
+**Tests.** The scripts `readers_of_photos_kill_a_small_router` and `open_page_starves_a_routers_slow_reader`.
