@@ -174,7 +174,9 @@ func (t *Table) AddEntry(e *client.Entry) {
 		l.Kind, l.Outcome, l.Role = logbook.Received, logbook.Delivered, identity.Name(e.Role)
 		fallthrough
 	case client.EntrySent:
-		t.Add(&l, TextOf(e.Body, e.Type), false)
+		if t.Add(&l, TextOf(e.Body, e.Type), false); t.plan != nil {
+			t.plan.follow(keyOf(&l))
+		}
 	case client.EntryCancel:
 		if r := t.rows[key{e.ID, logbook.Sent}]; r != nil {
 			r.cancelled = true

@@ -10,6 +10,7 @@ import (
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/apps/logbook"
 	"harborline.example/voltmesh/internal/mail"
+	"harborline.example/voltmesh/internal/mail/mark"
 )
 
 // fill has each message in two sources, in no order of their dates.
@@ -94,5 +95,27 @@ func TestAPartReadsOnlyThePagesThatHaveItsMessages(t *testing.T) {
 	whole, _ := table(0)
 	if got, reads := table(10 * rowMemory); got != whole || reads > 4*count || strings.Count(got, "delivered") != count-14 {
 		t.Errorf("it read %d pages:\n%s", reads, got)
+	}
+}
+
+func TestRowsOfOneSecondKeepTheOrderOfTheirConversationsWithNoLog(t *testing.T) {
+	const date = 2e9
+	for _, memory := range []int64{0, 2 * rowMemory} {
+		text, err := written(memory, func(table *Table) error {
+			for place, id := range []string{"b", "e"} { // are still in the inbox
+				table.Add(&logbook.Line{ID: id, With: "clinic", Date: date, Kind: logbook.Received, Born: mark.Mark{Place: uint64(place + 1)}}, "", false)
+			}
+			for _, id := range strings.Split("abcdef", "") {
+				table.AddEntry(&client.Entry{Kind: client.EntryReceived, ID: id, With: "clinic", At: time.Unix(date, 0)})
+			}
+			return nil
+		})
+		got := ""
+		for _, row := range strings.Fields(text)[1:] {
+			got += strings.Split(row, ",")[5]
+		}
+		if got != "abcdef" || err != nil {
+			t.Errorf("in %d bytes, the order is %s: %v", memory, got, err)
+		}
 	}
 }

@@ -17,8 +17,8 @@ import (
 // A dating is what orders the rows.
 type dating struct {
 	date   int64
-	place  uint64 // in the log, which orders those of one second
-	serial uint32 // and this the rest
+	place  uint64 // in the log, which orders those of one second; only the plan has it
+	serial uint32 // orders the rest
 	dateIs wire.Accuracy
 }
 
@@ -27,7 +27,6 @@ func (d *dating) learn(l *logbook.Line) {
 	if l.Date != 0 && (d.date == 0 || l.DateIs <= d.dateIs) {
 		d.date, d.dateIs = l.Date, l.DateIs
 	}
-	d.place = cmp.Or(l.Born.Place, d.place)
 }
 
 func (d dating) compare(e dating) int {
@@ -48,6 +47,8 @@ type plan struct {
 	undated []digest // those that only the outcomes have
 	cut     bool     // older ones of those have been left out
 	page    *page    // that is being added, or nil
+
+	lastPlace uint64 // see follow
 }
 
 func (p *plan) has(k key) bool {
@@ -63,7 +64,15 @@ func (p *plan) add(k key, l *logbook.Line) {
 		d.serial = p.serial
 	}
 	d.learn(l)
+	d.place = cmp.Or(l.Born.Place, d.place)
 	p.dates[k.digest()] = d
+}
+
+// follow puts a message of the conversations behind the one before it, unless its own place is known. A lost disk takes the logbook's.
+func (p *plan) follow(k key) {
+	d := p.dates[k.digest()]
+	d.place = cmp.Or(d.place, p.lastPlace)
+	p.dates[k.digest()], p.lastPlace = d, d.place
 }
 
 // addUndated keeps the newest.
