@@ -18,6 +18,6 @@ The four things that [a storm's judge lets pass](record-of-floods-and-roles.md#w
 
 The manual had grown from 28,479 words to about 31,400, by `wc -w README.md docs/*.md`. It was brought back in three ways:
 
-- About 1,200 words of internals moved to the READMEs beside the code: the wire protocol, the lab's files and report, and details of routing and mail.
+- About 1,300 words of internals moved to the READMEs beside the code: the wire protocol, the lab's files and report, and details of routing and mail.
 - What two pages said, one now says.
 - Tables whose cells were sentences became lists. Their bars count as words, which accounts for about 430.
