@@ -87,15 +87,12 @@ func TestANodeRelaysWhenAReadHangs(t *testing.T) {
 	relay.expectCleanStop()
 }
 
-func TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	node := line(t, 1)[0]
-	node.do("send", node.name, "before", "--wait")
+// hangWrites lasts until its result is closed.
+func (m *member) hangWrites(t *testing.T) *os.File {
 	// A write ends by opening the mark, which waits for the holder of a lease to let go.
-	lease, err := os.Open(filepath.Join(node.dir, store.MarkFile))
+	lease, err := os.Open(filepath.Join(m.dir, store.MarkFile))
 	check(t, err)
-	defer lease.Close()
+	t.Cleanup(func() { lease.Close() })
 	eventually(t, "a lease", func() bool {
 		_, err := unix.FcntlInt(lease.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 		if err != nil && err != unix.EAGAIN {
@@ -103,6 +100,30 @@ func TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs(t *testing.T) {
 		}
 		return err == nil
 	})
+	return lease
+}
+
+func TestThePagesCallsEndWhileAWriteHangs(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	node := line(t, 1)[0]
+	check(t, node.api.KeepConversations(t.Context(), true))
+	id := node.do("send", node.name, "before")
+	lease := node.hangWrites(t)
+	remove := func() error { return node.api.RemoveConversation(t.Context(), node.name) }
+	if marked, removed := node.api.MarkRead(t.Context(), node.name, []string{id}), remove(); marked == nil || removed == nil || !node.warns("disk_failing") {
+		t.Fatalf("they got %v and %v", marked, removed)
+	}
+	lease.Close()
+	eventually(t, "the node to resume", func() bool { return remove() == nil })
+}
+
+func TestAnOfferDoesNotWaitForGoodOnAWriteThatHangs(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	node := line(t, 1)[0]
+	node.do("send", node.name, "before", "--wait")
+	lease := node.hangWrites(t)
 	offer := func() error {
 		_, err := node.api.Send(t.Context(), node.name, []byte("during"), client.SendOptions{IdempotencyKey: "once"})
 		return err

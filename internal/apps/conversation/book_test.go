@@ -124,6 +124,19 @@ func TestNoMarkOutlastsItsMessagesTimeInTheInbox(t *testing.T) {
 	}
 }
 
+func TestThePreviewsAreOfTheNewestSenders(t *testing.T) {
+	w := started(t)
+	w.must(func(b *Book, _ time.Duration, done func(error)) {
+		for _, sender := range numbered(maxPreviews+5, 0) {
+			b.preview(client.Entry{With: sender, Urgent: true})
+		}
+		done(nil)
+	})
+	if waiting := w.shelf.books[w.tray].previews; len(waiting) != maxPreviews || waiting[0].With != numbered(6, 0)[5] {
+		t.Errorf("it has %d previews", len(waiting))
+	}
+}
+
 func TestUrgentMailShowsBehindAFlood(t *testing.T) {
 	w := started(t)
 	ids := w.get(numbered(140, 60_000)...)
