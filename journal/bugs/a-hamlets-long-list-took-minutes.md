@@ -25,3 +25,6 @@
 **Left.** The ration holds about 3,000 names at 5 kbit/s. A longer list goes on at the slow pace.
 
 **Test.** `TestAHamletsLongListReachesThoseWhoAreOnOrComeBack`.
+
+**Second reading.** The sum is right: 7,200 bytes are 19% of a minute, and 14 to 18% were measured. But it forces the new bound only for a design that asks about each name. The test's coast has about 200 names, and a list of those that are on would be a twelfth as long. So this is a trade-off, which suits a coast of thousands, and no limit. It stands, since the new test demands 30 s where minutes passed.
+Two things had been loosened with no cause, and are back: 12% for the direction to the hamlet, which carries no list, and a first letter after one minute.

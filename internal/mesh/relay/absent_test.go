@@ -14,11 +14,17 @@ import (
 // expectSpareRadio runs for a span, in which neither direction may carry more than that share of its rate.
 func (s *shore) expectSpareRadio(span time.Duration, most float64) {
 	s.t.Helper()
+	s.expectRadioShares(span, [2]float64{most, most})
+}
+
+// expectRadioShares takes the most from the hamlet, and to it.
+func (s *shore) expectRadioShares(span time.Duration, most [2]float64) {
+	s.t.Helper()
 	before := s.Flows()[:2]
 	s.Run(span)
 	for i, f := range s.Flows()[:2] {
 		share := float64(f.Control+f.Other-before[i].Control-before[i].Other) / (radioKbitPerS * 125 * span.Seconds())
-		if s.t.Logf("direction %d: %.1f%%", i, 100*share); share > most {
+		if s.t.Logf("direction %d: %.1f%%", i, 100*share); share > most[i] {
 			s.t.Errorf("direction %d of the radio was %.0f%% busy: %+v, after %+v", i, 100*share, f.Kinds, before[i].Kinds)
 		}
 	}
@@ -41,7 +47,8 @@ func TestMailForThousandsOfAbsentNamesTakesLittleOfAHamletsRadio(t *testing.T) {
 		s.Run(5 * time.Second)
 		expectLetter(t, s.Network, "h7", "m77", 10*time.Second)
 		const list = 2400 * 3.0 / (radioKbitPerS * 125 * 60) // each name crosses once at first, or one that is on would wait for minutes
-		s.expectSpareRadio(time.Minute, 0.06+list)
+		s.expectRadioShares(time.Minute, [2]float64{0.06 + list, 0.12})
+		expectLetter(t, s.Network, "h3", "m79", promised)
 		s.expectSpareRadio(4*time.Minute, 0.08)
 		expectLetter(t, s.Network, "h2", "m78", promised)
 		s.exchange("h", "m", 20*time.Second)
