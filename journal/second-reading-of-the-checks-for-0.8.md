@@ -19,9 +19,16 @@ Each passes in its strict form.
 ## Looser, and still standing
 
 - **A regression is an expected failure.** `TestAnEarlierBootAheadBringsNoEndedWarningBackAtItsSender` is new, but passes on 0.7. So 0.8 shows an ended bulletin at its sender where 0.7 did not. It is [what is left](bugs/one-boot-ahead-brought-a-warning-back.md) of the cost of another fix.
-- **A repeat may list a forgotten outcome again.** The manual and the checker were changed, and the node was not. The allowance is narrow: it takes a repeat, the same state, and at least 1,000 later outcomes.
-- **A crowded half-open node owes no new mail.** Keeping room for the past forces some such wait. But `crowdedAt` counts all mail since the run began, even what was freed before the loss, so it excuses more than is forced. The manual does not state the bound.
-- **The replay for former friends still hides a loss in the first run,** since the wait itself is judged a loss. A true loss must show again in the replay.
+
+## Narrowed since
+
+Each planted fault was excused before, and is a violation now. 500 floods from 3000000000, 1,500 seeds of `friends` and 150 of `apps` had three failures, and the old judges find the same three.
+
+| Excuse | It now takes | Planted |
+|---|---|---|
+| A repeat lists a forgotten outcome again. Its client waits for an outcome, so the node must. | Enough later letters that had ended by the repeat. Refused and pending ones used to count. | 999 outcomes, and a refused offer or one that ends later |
+| A crowded half-open node owes no new mail. | Mail that is still in its log. Of bodies that were freed 30 s before the loss, only the 384 KiB count that a trim may leave. | 2.4 MB that was long read or delivered, on a disk of 2 MiB |
+| The replay for former friends hides a loss in the first run. | A loss of the waiting node's own mail. A true one of those must still show again in the replay. | A loss between other nodes, at another, or at none that is named |
 
 ## As strict, or justified
 
@@ -55,3 +62,10 @@ Seeds with programs now draw pages that stay unopened or have few copies, so a p
 ## Not read
 
 The rules of the flood and role models, apart from the flood model's judge and their lists of runs. The new judges of guests and of leaving members. Other new tests, and other copied scripts against their originals.
+
+## The storms' checker (KC4)
+
+Two of [its three wide rules](record-of-floods-and-roles.md) now read the answer. An undone acknowledgement, muting or removal of a reader passes only if some such call at that node counted no more copies than were lost. Planted with three copies and one lost friend, each had passed, and none does now. The record does not say which call was undone, so one weak call still covers the others.
+The third rule stays: mail that was `delivered` to a node which is gone for good is not followed up.
+
+`--doctor` was run again on a new record, and caught 105 of its 109 falsifications.

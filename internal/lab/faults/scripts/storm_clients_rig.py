@@ -230,9 +230,9 @@ class Client:
             return (number, answer["cursor"]), len(rows)
 
         def ack(place: tuple[int, str]) -> None:
-            status, _, s, e = self.api("/v1/inbox/ack" + f"?reader={name}" * bool(name), json.dumps({"cursor": place[1]}).encode())
+            status, a, s, e = self.api("/v1/inbox/ack" + f"?reader={name}" * bool(name), json.dumps({"cursor": place[1]}).encode())
             if status != -1:
-                self.record("ack", n=self.n, reader=name, page=place[0], status=status, s=s, e=e)
+                self.record("ack", n=self.n, reader=name, page=place[0], status=status, copies=a.get("copies"), s=s, e=e)
 
         lag, hoards = r.choice([0, 3, 30, 200]), self.o.hoard and self.prefix == self.busy[0]
         plain, lag = plain and not hoards, lag if self.prefix == self.n or self.o.hoard else min(lag, 30)  # a person's inbox is small
@@ -429,9 +429,9 @@ class Desk(Client):
             while now() < end and not self.phase[0]:
                 cursor = self.visit(self.api, f"reader={name}", cursor, r, reader=name)
             while True:
-                status, _, s, e = self.api("/v1/readers/" + name, method="DELETE")
+                status, a, s, e = self.api("/v1/readers/" + name, method="DELETE")
                 if status != -1:
-                    self.record("reader", n=self.n, reader=name, did="remove", status=status, s=s, e=e)
+                    self.record("reader", n=self.n, reader=name, did="remove", status=status, copies=a.get("copies"), s=s, e=e)
                 if status in (200, 404) or self.phase[0] == 2:
                     break
                 time.sleep(0.3)

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 UNKNOWN, EARLY, STUCK = "D5/D6", "B2 failed before", ("B6/T4/T2", "T2/T3/T4", "HO4")
 FORGOTTEN = ("D7 a state went back", "D12", "PE7 the last word", "EX4 the export has a wrong delay", "I8/D7", "P4/P12", "P1 ", "D11 the outbox lacks")  # the sender has lost an outcome
 UNREAD = ("B2/D2", "C1/K3", "RD1 a reader missed", "RD1/RD2", "FW3/FW9", "PE7 the last word")  # the destination has lost an entry or a refusal
-UNDONE = ("RD5", "MU1", "RD1/FW9")  # a node has lost a change to its tables
+UNDONE = {"RD5": "reader", "MU1": "mute", "RD1/FW9": "ack"}  # a node has lost a change to its tables, which such a call made
 REPEATED = ("C2 a reader with a cursor", "C4", "EX4 the export has a wrong date")
 
 
@@ -43,6 +43,10 @@ class Limits:
         return any(offer["s"] < f["e"] and offer["copies"] <= 1 + len(self.lost_friends(f, offer["s"])) and (offer["copies"] > 1 or not self.covered(f["n"], offer["e"], f["s"]))
                    for f in self.losses if f["n"] == offer["n"] and f["s"] < until)
 
+    def may_be_undone(self, call: str, n: str, since: float, until: float) -> bool:
+        """Whether the answer to such a call counted no more copies than were then lost."""
+        return any(x["n"] == n and x["status"] == 200 and since < x["e"] and x.get("copies") and self.may_be_lost(x, until) for x in self.by[call])
+
     def may_go_anew(self, offer: dict, until: float) -> bool:
         """Whether a repeat of an accepted offer, answered by `until`, may take a new place in the order."""
         return self.may_be_lost(offer, until) or any(offer["s"] < f["e"] and self.was_half_open(f) for f in self.losses_at(offer["n"], offer["s"], until))
@@ -64,7 +68,8 @@ class Limits:
         if is_("BU7 an ended") and len(self.friends[m]) > 1:
             return "A bulletin that has just been replaced can come out of order"
         if isinstance(m, str):
-            return "The last copy" if is_(*UNDONE) and any(self.lost_friends(f) or not f.get("links", 1) for f in self.losses_at(m, 0, t)) and self.may_lack_copies(m, 0, t, t) else None
+            undone = any(is_(kind) and self.may_be_undone(call, m, 0, t) for kind, call in UNDONE.items())
+            return "The last copy" if undone and any(self.lost_friends(f) or not f.get("links", 1) for f in self.losses_at(m, 0, t)) and self.may_lack_copies(m, 0, t, t) else None
         start = min(x["s"] for x in m.tries)
         if is_("P1 ") and m.unknown:  # the label may have been shown before the loss
             t = max(t, m.unknown)
@@ -77,7 +82,7 @@ class Limits:
             return "The last copy"
         if is_(*UNREAD) and self.may_lack_copies(m.to, start, min([m.delivered, m.for_nobody, t, *m.reads]), t, copied=is_("B2/D2") and m.src != m.to):
             return "The last copy"
-        if is_("C4") and self.may_lack_copies(m.to, m.reads[0], t, t):
+        if is_("C4") and self.may_lack_copies(m.to, m.reads[0], t, t) and self.may_be_undone("ack", m.to, m.reads[0], t):
             return "Done alone"
         if is_(*REPEATED) and m.src == m.to and len(m.tries) > 1 and (alone or self.may_lack_copies(m.src, start, m.tries[0]["e"], t)):
             return "Done alone"
