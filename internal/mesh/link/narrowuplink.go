@@ -10,25 +10,22 @@ import (
 // answers on all links are late, and come in the order in which their packets were sent. The bytes between two of those then
 // give its rate, and a [medium] schedules all links that are no radios. They keep their own timers and measurements.
 //
-// That rate creeps up while it is used, until the queue shows again. So a wrong guess ends by itself.
+// That rate creeps up while it is used, until the queue shows again. So a wrong guess ends by itself. It rushes up while packets
+// cross far sooner than it allows. One such packet proves little, since a shaper lets a few through at once.
 type narrowUplink struct {
-	*medium               // nil unless the uplink is taken to be narrow
-	shownAt time.Duration // by a queue
-	emitted int64         // bytes so far, with headers
-	queue   queueRun
+	*medium                  // nil unless the uplink is taken to be narrow
+	shownAt    time.Duration // by a queue
+	emitted    int64         // bytes so far, with headers
+	queue      queueRun
+	beforeRush int // the rate from which it rushes up, or 0
 }
 
 // A queueRun is a row of answers whose packets have all stood in one queue.
 type queueRun struct {
 	first, last departure
-	links       uint64 // by slot
+	beganAt     time.Duration // when the first was answered
+	links       uint64        // by slot
 	answers     int
-}
-
-// A departure says that so many bytes had left at that time.
-type departure struct {
-	at    time.Duration
-	bytes int64
 }
 
 const (
@@ -37,8 +34,11 @@ const (
 	narrowMemory       = time.Hour
 	// narrowBeat is the gap between pings on all of its links. A NAT would forget a link that paused for much longer.
 	narrowBeat = 20 * time.Second
-	// The rate doubles in about this much time with a backlog.
+	// The rate doubles in about this much time with a backlog, or in about two thirds of these bytes in a rush.
 	creepTime = time.Minute
+	rushBytes = 3 * mtu
+	// narrowQueue may stand in the modem. It covers an error in a link's delay.
+	narrowQueue = 500 * time.Millisecond
 
 	leastQueue      = 150 * time.Millisecond
 	leastRun        = 3 * time.Second
@@ -72,6 +72,9 @@ func (s *Set) emitByUplink(now time.Duration, size int) {
 	n.noteSpell(now)
 	if now <= n.free+pacingLeeway {
 		n.BitPerS += int(time.Duration(n.BitPerS)*air/creepTime) + 1
+		if n.beforeRush != 0 {
+			n.BitPerS += n.BitPerS * size / rushBytes
+		}
 	}
 	n.free = max(n.free, now) + air
 	if n.BitPerS > widestNarrowUplink || now > n.shownAt+narrowMemory {
@@ -79,32 +82,48 @@ func (s *Set) emitByUplink(now time.Duration, size int) {
 	}
 }
 
+// follow takes the departure of a packet of that size. What was sent behind it leaves no sooner, so a queue that stands
+// in the modem is waited for.
+func (n *narrowUplink) follow(d departure, size int) {
+	switch took, air := d.at-d.givenAt, n.OnAir(size); {
+	case took < air/2:
+		n.beforeRush = cmp.Or(n.beforeRush, n.BitPerS)
+	case took > air+leastQueue && n.beforeRush != 0:
+		n.BitPerS, n.beforeRush = n.beforeRush, 0
+	}
+	n.free = max(n.free, d.at+n.OnAir(int(n.emitted-d.bytes))-narrowQueue)
+}
+
 // reviewUplink takes an answer that left the friend at that time, and was that much later than the link's delay explains.
-func (l *Link) reviewUplink(at, late time.Duration, f *flight) {
-	n, d := &l.set.narrow, departure{at - l.meter.base(), f.emitted}
+func (l *Link) reviewUplink(now, at, late time.Duration, f *flight) {
+	n, d := &l.set.narrow, departure{at - l.meter.base(), f.givenAt, f.emitted}
 	r := &n.queue
-	if n.medium != nil && at-f.givenAt < n.OnAir(f.size+Overhead)/2 { // it has become far wider
-		n.medium = nil
+	l.set.uplink.rate.departed(now, d)
+	if n.medium != nil {
+		n.follow(d, f.size+Overhead)
 	}
 	switch {
 	case late < leastQueue:
 		*r = queueRun{}
 		return
 	case r.answers == 0 || d.bytes < r.last.bytes || f.givenAt > r.last.at:
-		*r = queueRun{first: d}
+		*r = queueRun{first: d, beganAt: at}
 	}
 	r.last, r.links, r.answers = d, r.links|1<<l.Slot, r.answers+1
-	span := d.at - r.first.at
+	span := at - r.beganAt // with the links' delays, which can be seconds too long if they began in this queue
 	if span < leastRun || r.answers < leastRunAnswers || bits.OnesCount64(r.links) < lateLinks {
 		return
 	}
 	rate := max(leastNarrowUplink, int(time.Duration(d.bytes-r.first.bytes)*8*time.Second/span))
-	if *r = (queueRun{}); rate > widestNarrowUplink {
+	grew := span-span/16 > d.givenAt-r.first.givenAt
+	if *r = (queueRun{}); rate > widestNarrowUplink || l.set.uplink.rate.carries(now, time.Second) > 2*widestNarrowUplink/8 {
 		return
 	}
 	if n.medium == nil {
-		n.medium = &medium{Transport: Transport{MTU: MaxPacket}}
+		n.medium, n.beforeRush = &medium{Transport: Transport{MTU: MaxPacket}}, 0
 	}
-	n.links = len(l.set.links)
-	n.BitPerS, n.shownAt = rate*7/8, at
+	if rate -= rate / 8; !grew { // so the pace was not too high, and the queue may be another program's
+		rate = max(rate, cmp.Or(n.beforeRush, n.BitPerS))
+	}
+	n.links, n.BitPerS, n.beforeRush, n.shownAt = len(l.set.links), rate, 0, at
 }

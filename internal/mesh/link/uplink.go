@@ -12,11 +12,12 @@ import (
 // on the bytes that may still be in such a queue: those sent after the last packet that any link has had answered.
 //
 // It shrinks while the last three links to answer were all late. A busy processor makes them late too, but does so
-// even for a packet that had nothing ahead of it, and that much is allowed for.
+// even for a packet that had nothing ahead of it, and that much is allowed for. So does another program's upload, so the
+// window keeps what the uplink has been shown to carry in uplinkQueue.
 const (
 	firstUplinkWindow = 4 * MaxPacket
 	uplinkQueue       = 100 * time.Millisecond
-	// On a shared channel other nodes' packets are ahead of even the first, so nothing excuses a queue of this length.
+	// On a shared channel other nodes' packets are ahead of even the first, so only the rate excuses a queue of this length.
 	deepQueue = 500 * time.Millisecond
 )
 
@@ -25,7 +26,8 @@ type uplink struct {
 	window     int
 	latest     latest // how late flights were
 	unqueued   Fading // the lateness of packets that had nothing ahead of them
-	turns             // of one parcel
+	rate       uplinkRate
+	turns      // of one parcel
 }
 
 func (u *uplink) queued() int { return int(u.sent - u.left) }
@@ -68,9 +70,9 @@ func (u *uplink) answered(now time.Duration, slot int, f *flight, bytes int, lat
 	if f.first && late > unqueued {
 		unqueued, u.unqueued = late, Fading{late, now}
 	}
-	switch {
-	case u.latest.least() > uplinkQueue+unqueued || queue > deepQueue:
-		u.window = max(1, u.window-max(f.size+Overhead, u.window/8))
+	switch harmless := u.rate.carries(now, uplinkQueue); {
+	case u.window > harmless && (u.latest.least() > uplinkQueue+unqueued || queue > deepQueue):
+		u.window = max(1, harmless, u.window-max(f.size+Overhead, u.window/8))
 	case f.filling:
 		u.window += bytes
 	}
