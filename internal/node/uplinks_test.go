@@ -62,3 +62,12 @@ func TestMailPassesAStartThatFillsANarrowUplink(t *testing.T) {
 		}
 	}
 }
+
+// The link is given up while the letter's copy is in the radio, so the relay takes that back and queues it again.
+func TestALetterCrossesOnceAsARadioFallsBack(t *testing.T) {
+	for seed := range uint64(4) {
+		net := settled(t, seed, cable("farm", "clinic", time.Duration(1+seed)*ms, 2000))
+		net.Change("farm", "clinic", func(c *radio.Conditions) { c.KbitPerS, c.Buffer = 4, 20*time.Second })
+		deliverSize(t, net, "farm", "clinic", 2000, 17*time.Second)
+	}
+}

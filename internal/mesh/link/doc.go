@@ -10,11 +10,12 @@
 //	flap.go        keeps failing for a moment
 //	policer.go     drops what exceeds a rate
 //	slowness.go    carries a few kbit/s, and nobody has given the rate
+//	gauge.go       is far slower than its ends believe; overdue.go waits for the queue that this has made
 //	medium.go      is a radio channel, on which all links and nodes take turns; onair.go has a link's part
 //	narrows.go     drops long packets
 //	change.go      suddenly becomes far slower or longer
 //	address.go     fails at one of the friend's addresses; race.go looks for a quicker one
-//	uplink.go      shares a slow modem with the node's other links; narrowuplink.go finds its rate if that is very low
+//	uplink.go      shares a slow modem with the node's other links; uplinkrate.go times it, and narrowuplink.go paces a very slow one
 //	upkeep.go      shares a channel that dials and pings alone could fill
 //	stall.go       only seems bad, because processors are short
 //

@@ -46,6 +46,15 @@ func (n *narrows) missed(f *flight, lastSent uint32) {
 	}
 }
 
+// doubt forgets misses that have yet to be borne out, since flights have turned out to be only late.
+func (n *narrows) doubt() {
+	for _, e := range [...]*narrow{&n.coarse, &n.fine} {
+		if e.probes == 0 {
+			*e = narrow{}
+		}
+	}
+}
+
 // passed takes a flight that arrived.
 func (n *narrows) passed(size int) {
 	for _, e := range [...]*narrow{&n.coarse, &n.fine} {

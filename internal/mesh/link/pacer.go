@@ -8,8 +8,9 @@ import (
 // A pacer keeps the queue in the node, where it can be reordered and rerouted, and out of the radio.
 // The nominal rate spaces packets. A window that shrinks as the round trip grows covers a missing or wrong rate.
 type pacer struct {
-	nominal  int // kbit/s, or 0 if not known
-	kbitPerS int // the same, or 0 while it is in doubt: see reviewRate
+	nominal  int  // kbit/s, or 0 if not known
+	kbitPerS int  // the same, or 0 while it is in doubt: see reviewRate
+	gauged   bool // the nominal rate is the gauge's
 	free     time.Duration
 	spaced   time.Duration // like free, by the measured rate of a slow wire that has no nominal one
 	window   int

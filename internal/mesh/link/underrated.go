@@ -17,7 +17,7 @@ type underrating struct {
 // noteEarly takes a round trip, which leaves out the flight's time at the nominal rate.
 func (l *Link) noteEarly(now time.Duration, f *flight, rtt time.Duration) {
 	u := &l.underrating
-	if l.pacer.kbitPerS == 0 {
+	if l.pacer.kbitPerS == 0 || l.pacer.gauged {
 		return
 	}
 	switch limit := u.shortest - max(l.pacer.airtime(f.size)/2, 2*pacingLeeway); {
