@@ -105,3 +105,26 @@ func TestAnAnchorHearsHelloInTimeThoughAnotherNeverConfirms(t *testing.T) {
 		t.Errorf("it was not asked again for %s", now)
 	}
 }
+
+// On a long way an answer takes several rounds of hellos, and may then come in only some of them.
+func TestAFieldThatFallsShortLeapsWhicheverRoundsAreAnswered(t *testing.T) {
+	const distance, landmark = 40 * field.Neper, wire.ID(8)
+	for every := 1; every <= 4; every++ {
+		for first := range 8 {
+			d := newDesk()
+			a := &d.anchoring
+			d.relay.Fields.Hold(0, landmark, field.Top-distance)
+			a.chosen = []anchor{{id: landmark, distance: distance}}
+			widest := a.widestReach()
+			a.setReach(0, widest)
+			a.slowest, a.hellos = 3, first+1
+			for round, now := 0, time.Second; round < 24; round++ {
+				a.chosen[0].short = round%every == 0
+				now = a.confirm(now)
+			}
+			if a.reach == widest {
+				t.Errorf("with an answer every %d rounds after %d hellos, the reach stays at %d", every, first+1, a.reach)
+			}
+		}
+	}
+}
