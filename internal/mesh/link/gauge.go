@@ -51,7 +51,7 @@ func (l *Link) reviewGauge(now, at time.Duration, f *flight) {
 	bytes, gap, took := int(d.bytes-last.bytes), d.givenAt-last.givenAt, d.at-last.at
 	spread := d.givenAt < last.at && took > 2*gap
 	switch {
-	case l.address.Transport().Lossless || l.set.mostLate(): // a stream's stalls and a common queue spread packets too
+	case l.address.Transport().Lossless || l.set.mostLate() || l.set.upkeep.roundTrips.least() > deepQueue: // a stream's stalls and a common queue spread packets too
 		g.forget()
 	case spread || g.kbitPerS > 0 && gap <= airtime(bytes, g.kbitPerS)*9/8:
 		g.time(now, bytes, took, l.toldKbitPerS)

@@ -72,9 +72,6 @@ func (s *Set) emitByUplink(now time.Duration, size int) {
 	n.noteSpell(now)
 	if now <= n.free+pacingLeeway {
 		n.BitPerS += int(time.Duration(n.BitPerS)*air/creepTime) + 1
-		if n.beforeRush != 0 {
-			n.BitPerS += n.BitPerS * size / rushBytes
-		}
 	}
 	n.free = max(n.free, now) + air
 	if n.BitPerS > widestNarrowUplink || now > n.shownAt+narrowMemory {
@@ -84,10 +81,11 @@ func (s *Set) emitByUplink(now time.Duration, size int) {
 
 // follow takes the departure of a packet of that size. What was sent behind it leaves no sooner, so a queue that stands
 // in the modem is waited for.
-func (n *narrowUplink) follow(d departure, size int) {
+func (n *narrowUplink) follow(now time.Duration, d departure, size int) {
 	switch took, air := d.at-d.givenAt, n.OnAir(size); {
-	case took < air/2:
+	case took < air/2 && now <= n.free:
 		n.beforeRush = cmp.Or(n.beforeRush, n.BitPerS)
+		n.BitPerS += n.BitPerS * size / rushBytes
 	case took > air+leastQueue && n.beforeRush != 0:
 		n.BitPerS, n.beforeRush = n.beforeRush, 0
 	}
@@ -100,7 +98,7 @@ func (l *Link) reviewUplink(now, at, late time.Duration, f *flight) {
 	r := &n.queue
 	l.set.uplink.rate.departed(now, d)
 	if n.medium != nil {
-		n.follow(d, f.size+Overhead)
+		n.follow(now, d, f.size+Overhead)
 	}
 	switch {
 	case late < leastQueue:
@@ -116,7 +114,7 @@ func (l *Link) reviewUplink(now, at, late time.Duration, f *flight) {
 	}
 	rate := max(leastNarrowUplink, int(time.Duration(d.bytes-r.first.bytes)*8*time.Second/span))
 	grew := span-span/16 > d.givenAt-r.first.givenAt
-	if *r = (queueRun{}); rate > widestNarrowUplink || l.set.uplink.rate.carries(now, time.Second) > 2*widestNarrowUplink/8 {
+	if *r = (queueRun{}); rate > widestNarrowUplink || l.set.uplink.rate.bitPerS() > 2*widestNarrowUplink {
 		return
 	}
 	if n.medium == nil {

@@ -7,7 +7,7 @@ import "time"
 type uplinkRate struct {
 	last  departure
 	bytes int64  // that were timed, fading with each further one
-	took  Fading // their time. It fades when idle too, so a window that is too small for a pair of packets tries one again.
+	took  Fading // their time. It fades for carries while none is timed, so a window that is too small for a pair tries one again.
 }
 
 const (
@@ -27,6 +27,11 @@ func (r *uplinkRate) carries(now, span time.Duration) int {
 	return int(min(r.bytes*int64(span)/int64(took), parcelSpan*MaxPacket))
 }
 
+// bitPerS is the rate as it was last timed.
+func (r *uplinkRate) bitPerS() int64 {
+	return r.bytes * 8 * int64(time.Second) / int64(max(r.took.Length, pacingLeeway))
+}
+
 // departed times the bytes since the departure before, if they were sent at least as fast as the uplink seems to be, or
 // far faster than they left.
 func (r *uplinkRate) departed(now time.Duration, d departure) {
@@ -40,5 +45,5 @@ func (r *uplinkRate) departed(now time.Duration, d departure) {
 		return
 	}
 	kept := func(sum int64) int64 { return sum * timedBytes / (timedBytes + bytes) }
-	r.bytes, r.took = kept(r.bytes)+bytes, Fading{time.Duration(kept(int64(r.took.Left(now, timedHalfLife)))) + took, now}
+	r.bytes, r.took = kept(r.bytes)+bytes, Fading{time.Duration(kept(int64(r.took.Length))) + took, now}
 }
