@@ -36,7 +36,7 @@ func TestAPhotoCrossesAnUplinkBesideAnUpload(t *testing.T) {
 
 func TestALongUplinkThatWasNarrowIsSoonWideAgain(t *testing.T) {
 	for seed := range uint64(6) {
-		net, friends := behindAnUplink(t, seed, 6, time.Duration(1+seed%2)*300*ms)
+		net, friends := behindAnUplink(t, seed, 6, time.Duration(3+seed%2)*100*ms)
 		net.ShareUplink("hub", float64(6+2*seed), 3*time.Second)
 		for i := range 20 {
 			net.Send("hub", offer(friends[i%len(friends)], 200))

@@ -79,8 +79,9 @@ func (g *gauge) time(now time.Duration, bytes int, took time.Duration, toldKbitP
 	if g.bytes, g.took, g.before = 0, 0, rate; slow == 0 {
 		return
 	}
+	// Answers that wait behind the friend's own parcels can halve a rate, so a stated one must be further off than that.
 	switch gauged := 1000 * g.kbitPerS; {
-	case gauged == 0 && (fast > 2*slow || fast/1000 >= lowerRate(widestGauged, (toldKbitPerS+1)/2)):
+	case gauged == 0 && (fast > 2*slow || fast/1000 >= lowerRate(widestGauged, (toldKbitPerS+2)/3)):
 		return
 	case gauged == 0 || fast < gauged*3/5:
 		g.kbitPerS = (fast+fast/8)/1000 + 1

@@ -14,6 +14,7 @@ import (
 // cross far sooner than it allows. One such packet proves little, since a shaper lets a few through at once.
 type narrowUplink struct {
 	*medium                  // nil unless the uplink is taken to be narrow
+	clearAt    time.Duration // parcels wait until then, for the queue in the modem
 	shownAt    time.Duration // by a queue
 	emitted    int64         // bytes so far, with headers
 	queue      queueRun
@@ -74,13 +75,16 @@ func (s *Set) emitByUplink(now time.Duration, size int) {
 		n.BitPerS += int(time.Duration(n.BitPerS)*air/creepTime) + 1
 	}
 	n.free = max(n.free, now) + air
+	if n.clearAt > now {
+		n.clearAt += air
+	}
 	if n.BitPerS > widestNarrowUplink || now > n.shownAt+narrowMemory {
 		n.medium = nil
 	}
 }
 
-// follow takes the departure of a packet of that size. What was sent behind it leaves no sooner, so a queue that stands
-// in the modem is waited for.
+// follow takes the departure of a packet of that size. What was sent behind it leaves no sooner, so parcels wait for a
+// queue that stands in the modem. Pings and answers do not: on a shared channel it may be others', and the links would die.
 func (n *narrowUplink) follow(now time.Duration, d departure, size int) {
 	switch took, air := d.at-d.givenAt, n.OnAir(size); {
 	case took < air/2 && now <= n.free:
@@ -89,7 +93,7 @@ func (n *narrowUplink) follow(now time.Duration, d departure, size int) {
 	case took > air+leastQueue && n.beforeRush != 0:
 		n.BitPerS, n.beforeRush = n.beforeRush, 0
 	}
-	n.free = max(n.free, d.at+n.OnAir(int(n.emitted-d.bytes))-narrowQueue)
+	n.clearAt = d.at + n.OnAir(int(n.emitted-d.bytes)) - narrowQueue
 }
 
 // reviewUplink takes an answer that left the friend at that time, and was that much later than the link's delay explains.

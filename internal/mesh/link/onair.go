@@ -67,7 +67,9 @@ func (l *Link) awaitsMedium(now time.Duration, m *medium) (until time.Duration, 
 		return m.opensAt(), true
 	case l.missesTrain(nil):
 		return now, true
-	case m == l.set.narrow.medium || l.AckDue(now):
+	case m == l.set.narrow.medium:
+		return l.set.narrow.clearAt, now < l.set.narrow.clearAt
+	case l.AckDue(now):
 		return 0, false
 	}
 	if l.set.unanswered(m) < mostUnanswered {

@@ -17,7 +17,6 @@ func (l *Link) onlyOverdue(f *flight, roundTrip time.Duration) bool {
 // doubtLosses takes back the resends that have yet to leave, of the flights after the newest that has been answered.
 func (l *Link) doubtLosses(newest uint32) {
 	s := l.session
-	s.queuedUpTo = s.sent
 	l.narrows.doubt()
 	for i := range s.flights {
 		if f, c := &s.flights[i], s.flights[i].parcel; f.number > newest && f.missed && c != nil && !c.done && f.number > c.sentAfter {
