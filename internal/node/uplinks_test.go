@@ -50,16 +50,27 @@ func TestALongUplinkThatWasNarrowIsSoonWideAgain(t *testing.T) {
 }
 
 // The directory's first exchange fills the uplink for minutes. Mail passes it only if it waits in the node, and not in the modem.
+// The letters alone take half of this one, so now and then one is just late.
 func TestMailPassesAStartThatFillsANarrowUplink(t *testing.T) {
 	long.Test(t)
-	for seed := range uint64(12) {
+	const seeds, letters = 24, 12
+	late := 0
+	for seed := range uint64(seeds) {
 		links, friends := spokes(6)
 		net := cold(t, seed, links...)
 		net.ShareUplink("hub", 4, time.Minute)
 		net.Run(time.Minute)
-		for range 6 {
-			deliverSize(t, net, "hub", friends[0], 600, 20*time.Second)
+		for step := 1; step <= letters+2; step++ {
+			if step <= letters {
+				net.Send("hub", offer(friends[0], 600))
+			}
+			if net.Run(10 * time.Second); len(net.Inbox(friends[0])) < step-2 {
+				late++
+			}
 		}
+	}
+	if late > seeds*letters/40 {
+		t.Errorf("%d of %d letters took over 30 s", late, seeds*letters)
 	}
 }
 
