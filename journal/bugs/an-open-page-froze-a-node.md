@@ -8,4 +8,7 @@
 
 **Test.** The script, and its case `export`. The letter takes 0.1 s.
 
-**Left, by reading.** A line that is only in the inbox is found from the start of its batch. If the disk became slow after those were listed, one event can make 32 reads. Opening a book still reads all its unsettled lines.
+**A second tester** found that an acknowledgement still did so, with conversations kept: letters took 37 to over 100 s. The texts were moved to their rows in one event, each step read its batch again from the start, and the book's own steps followed each other with no rest.
+A move now ends with the time for reads, a batch is split where reads were cut short, and those steps rest as long as they read. The test is `acknowledgement_freezes_a_node_that_keeps_conversations`, with its case `texts`.
+
+**Left, by reading.** Opening a book still reads all its unsettled lines.

@@ -42,5 +42,5 @@ Each trim also copied the log's whole index, which was a fifth of all that the n
 The tests are `TestAnOutcomeWithABatchToItselfTakesLittleMemory` and `TestATrimsDropCopiesNoIndex`. Every outcome costs 4 bytes more.
 
 **Still open.** A reading takes 2 ms between rounds, and 7 to 11 while the inbox is written again, which is half of the time. The collector has 45% of that.
-The script held with 26,771 readings on four cores. Two at once on those stopped at about 21,000, four times of four. That is too close for CI, which still plays only `patient`.
+On four cores of a busy machine the script held once, with 26,771 readings, and stopped once at 19,735. Two at once on those stopped at about 21,000, four times of four. That is too close for CI, which still plays only `patient`.
 Raising the runtime's limit by the 3 MB that it counts but never touches would double the room for garbage. It was not tried, as it would raise every router's peak.

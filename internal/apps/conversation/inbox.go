@@ -39,7 +39,10 @@ type inbox struct {
 type batch struct {
 	after         string
 	number, count int
+	part          int // see split
 }
+
+func (a *batch) before(b *batch) bool { return cmp.Or(a.number-b.number, a.part-b.part) < 0 }
 
 func (b *Book) entryOf(m *mail.Message) client.Entry {
 	return client.Entry{
@@ -86,7 +89,7 @@ func (b *Book) scanStep(now time.Duration) error {
 			return ErrLoading
 		}
 		b.batches++
-		in, before := &batch{after, b.batches, len(messages)}, effort
+		in, before := &batch{after: after, number: b.batches, count: len(messages)}, effort
 		for i := range messages {
 			b.index(&messages[i], in, lists)
 			effort += 1 + len(messages[i].Body)/bodyPerEffort
@@ -173,10 +176,13 @@ func (t *texts) of(now time.Duration, l *line) (e client.Entry, found bool, _ er
 	if l.batch == nil {
 		return e, false, nil
 	}
-	for after := l.batch.after; t.last[l.digest] == nil; {
-		messages, next, err := b.shelf.node.Tray(b.tray).Inbox(now, after, max(1, l.batch.count))
+	for in, after := l.batch, l.batch.after; t.last[l.digest] == nil; {
+		messages, next, err := b.shelf.node.Tray(b.tray).Inbox(now, after, max(1, in.count))
 		if err != nil || len(messages) == 0 {
 			return e, false, err
+		}
+		if b.shelf.node.Overdue() && after == in.after {
+			b.split(in, messages, next)
 		}
 		t.last, after = make(map[digest]*mail.Message, len(messages)), next
 		for i := range messages {
@@ -184,4 +190,15 @@ func (t *texts) of(now time.Duration, l *line) (e client.Entry, found bool, _ er
 		}
 	}
 	return b.entryOf(t.last[l.digest]), true, nil
+}
+
+// split makes a batch of its first messages, which slow reads have cut short. Or each later event would read those again.
+func (b *Book) split(in *batch, first []mail.Message, next string) {
+	front := &batch{after: in.after, number: in.number, part: in.part}
+	for i := range first {
+		if l := b.entries[first[i].Entry]; l != nil && l.batch == in {
+			l.batch, front.count, in.count = front, front.count+1, in.count-1
+		}
+	}
+	in.after, in.part = next, in.part+1
 }

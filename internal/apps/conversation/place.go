@@ -18,7 +18,7 @@ const placePause = 2 * time.Second
 // firstUnread returns the batch of the oldest message in the inbox that no page has shown, or nil.
 func (b *Book) firstUnread() (first *batch) {
 	for _, l := range b.entries {
-		if l.status == unread && (first == nil || l.batch.number < first.number) {
+		if l.status == unread && (first == nil || l.batch.before(first)) {
 			first = l.batch
 		}
 	}
