@@ -333,3 +333,19 @@ An expired alert was delivered when it was repeated after both nodes of a town h
 | 5 | A friend that cannot read its disk | [Fixed in part](bugs/rc2-friend-that-only-relays.md), and otherwise such a wait |
 | 8, 10, 11, 12 | A node stays closed | [Waits that stay](waits-that-stay.md#waits-that-stay), each with a remedy |
 | 13 | The first two releases | Still listed. [No middle release links to both](waits-that-stay.md#still-open), and no bridge was built. The status names the remedy. |
+
+## Six that had no proof
+
+A further reader wrote down two histories for each, and then tried to refute them. None stands whole, so each is now a known issue with a test that fails. No node was changed.
+
+| Clause | Histories | Refuted by | What stays a limit |
+|---|---|---|---|
+| KL6: a double past 32 older messages | The reader had the 33rd letter in the lost term, or did not. | A longer cursor tells them apart, and an inbox is finite. The refusal that it gets is right in both. | The reader with no cursor |
+| KL7: 0.6 gave a name again | The letter came before the removal, or after it on another branch. | Until a trim, the removal's record is in the log. | A trimmed log |
+| KL7: 0.5 hid a line | It came before the erasure, or after. | A forgotten start can be found from its hash, or could have been kept. | A lost term |
+| KL8: a printed link | Its owner pastes it, or the next user does. | To revoke the token at sign-out is safe in both. That it ends her other devices is a cost. | Nothing |
+| KL11: a wait with no restore | The owner removed a card and added it again, or the folder is an old copy. | A folder that recorded removals would differ. And a wait is right in both. | The restored node |
+| KL12: `unknown` beside 0.6 | The first try arrived, or the key is new. | `unknown` is true in both. After the upgrade, the node also says it to senders that it never heard from. | Nothing. While an end runs 0.6 its refusals are the same bytes, so no better answer is possible. |
+| KL16: four clauses | See [above](#lost-history). | Each gives a true `unknown`, and keeping more would tell. K23's room has since been set aside, and the term that only a cursor knows of was a known issue already. | The other clauses |
+
+Of KL16, only K17 has a new test. K18 takes 30 days of simulated time.

@@ -18,7 +18,7 @@ Until it is spent a ticket stands for its token, so a program that took its toke
 
 **Dropped:** a call by which the page makes a link for another device. Each spent ticket is kept for good, so any guest could have filled the register. The page shows its token instead.
 
-A link that 0c78beb7 has printed stays [a limit](limits.md#a-printed-link).
+A link that 0c78beb7 has printed stays [a known issue](limits.md#six-that-had-no-proof).
 
 **A wrong guess:** that a spent ticket is like any revoked pass. A revoked token that an old folder lets in stops working once the node has caught up. A ticket that was traded again in that time had given away the token for good, on real processes after a plain restore.
 So a node that is catching up trades none. Refusing the link would keep the owner from the page just when she may have to give a friend up, so the page uses the ticket until it can trade it.

@@ -68,4 +68,4 @@ The rules of the flood and role models, apart from the flood model's judge and t
 Two of [its three wide rules](record-of-floods-and-roles.md) now read the answer. An undone acknowledgement, muting or removal of a reader passes only if some such call at that node counted no more copies than were lost. Planted with three copies and one lost friend, each had passed, and none does now. The record does not say which call was undone, so one weak call still covers the others.
 The third rule stays: mail that was `delivered` to a node which is gone for good is not followed up.
 
-`--doctor` was run again on a new record, and caught 105 of its 109 falsifications.
+`--doctor` was run again on a new record, and caught 105 of its 109 falsifications. Two more were caught on a flood's record. HO2 was caught on neither, and VO2 had no case.

@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/long"
 )
 
@@ -19,6 +20,11 @@ func TestAClinicAndAHomeInABrowser(t *testing.T) {
 			browse(t, topic+".test.js", map[string]*member{"clinic": clinic, "home": home})
 		})
 	}
+}
+
+func TestAPrintedLinkOpensNothingForTheNextUserInABrowser(t *testing.T) {
+	knownissue.Expect(t, "A link that holds a token opens for whoever pastes it")
+	browse(t, "printed.test.js", map[string]*member{"clinic": enroll(newAuthority(t), "clinic")})
 }
 
 func TestTheHistoryKeepsNoWorkingLinkInABrowser(t *testing.T) {

@@ -66,8 +66,9 @@ package mail
 // A removal that knew too little. After an image, the missing records must be from a run that began after the image was
 // made, or the records of those starts must be lost too. Each of these is enough by itself:
 //   - v0.6 removed a person and gave her name again, and the node was on an image or lacked records when her mail came.
+//     A trim has since taken the removal's record.
 //   - v0.5 erased a conversation while it hid some of it, and later showed and rewrote the hidden part. The node has since
-//     lost or forgotten the start in which that happened.
+//     lost the term in which that happened.
 //
 // Unmeasured time. Small differences between links' two directions add up along a path. A courier's wrong clock makes a
 // letter fail early only if an end's clock is wrong too.

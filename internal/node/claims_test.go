@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/node"
 )
 
@@ -44,6 +45,24 @@ func TestLimitFormerFriendsARestoredNodeDoesNotOpenOnTheirCopyAlone(t *testing.T
 		if read, err := w.page(new(string)); err != nil || !slices.Equal(read, want) {
 			t.Errorf("ran on %v: it shows %v, %v", ranOn, read, err)
 		}
+	}
+}
+
+// No backup is restored, so the clinic's own folder could have told it that it made no newer friend.
+func TestANodeThatAddsAFriendAgainOpensThoughNoLogKnowsOfTheRemoval(t *testing.T) {
+	knownissue.Expect(t, "A node can wait for a newer friend though no backup was restored")
+	w := twoTowns(t, 1, 2, 10_000)
+	w.become(resumption, "delivered", w.write(0, "m1")...)
+	w.covered("clinic")
+	w.Remove("clinic", "c2")
+	w.Run(time.Minute)
+	w.each(w.Kill, "clinic", "c1")
+	w.each(w.Wipe, "clinic", "c1")
+	w.Remember("clinic")
+	w.each(w.Start, "clinic", "c1")
+	w.Run(2 * time.Minute)
+	if closed := w.Node("clinic").Status().Mail.Closed; closed != nil {
+		t.Error(closed)
 	}
 }
 

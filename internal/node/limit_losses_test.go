@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/node"
@@ -108,6 +109,17 @@ func TestLimitLostHistoryAFormerFriendThatLostItsDiskCastsDoubt(t *testing.T) {
 		w.become(resumption, "delivered", w.write(0, "m3")...)
 		w.reads(resumption, read...)
 	})
+}
+
+func TestAnUnreadLetterWithNoCopyIsTakenAgainAfterALostDisk(t *testing.T) {
+	knownissue.Expect(t, "Mail can be unknown for want of a record that could have been kept")
+	w := twoTowns(t, 1, 1, 1_000_000)
+	w.onlyShortLettersFit("clinic", "c1")
+	ids := append(w.write(mail.MaxBody, "m1"), w.write(0, "m2")...)
+	w.Run(5 * time.Second)
+	w.lose("clinic", w.Wipe)
+	w.Disk("c1").SetFree(1 << 30)
+	w.become(resumption, "delivered", ids...)
 }
 
 func TestLimitLostHistoryALetterWithNoCopyIsNotTakenAgainBehindOneThatHadOne(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 	"harborline.example/voltmesh/internal/mail/feed"
 	"harborline.example/voltmesh/internal/node"
@@ -155,6 +156,12 @@ func (r *reader) isRefused() (from string) {
 		return refused
 	})
 	return from
+}
+
+func TestACursorKeepsItsPlacePastManyLettersOfALostTerm(t *testing.T) {
+	knownissue.Expect(t, "A reader can be warned that mail may come again")
+	r, later := readInALostTerm(t, feed.MostNames+2)
+	r.gets(append(later, recovered("m1")...)...)
 }
 
 func TestACursorThatCannotNameTheLettersOfALostTermIsRefusedBeforeAnyRepeat(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/readers"
 	"harborline.example/voltmesh/internal/identity"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/radio"
 	"harborline.example/voltmesh/internal/lab/sim"
 	"harborline.example/voltmesh/internal/mail"
@@ -373,6 +374,40 @@ func TestAnErasureReachesTheFileThatAnEarlierReleaseHadHidden(t *testing.T) {
 				w.shows(want)
 			})
 		}
+	}
+}
+
+func TestAnErasureReachesAHiddenLineOfAStartLongAgo(t *testing.T) {
+	for name, starts := range map[string]int{"a few": 3, "more than the log remembers": 130} {
+		t.Run(name, func(t *testing.T) {
+			if starts > 128 {
+				knownissue.Expect(t, "What version 0.5 or 0.6 removed can come back")
+			}
+			w := newTown(t)
+			check(t, w.boot(w.Wipe))
+			w.importer = nil
+			hidden := w.get("hidden")[0]
+			hidden.Shown = true
+			for i := range starts {
+				if w.Kill(home); i == starts-1 { // a catch-up keeps only the latest starts
+					w.Wipe(home)
+				}
+				w.Start(home)
+				w.Network.Run(5 * time.Second)
+				w.node = w.Node(home)
+				w.get("since")
+			}
+			erased := sent("erased", 1)
+			w.noteErasure(nameHash("clinic"), erased)
+			w.get("another's")
+			w.emptyInbox()
+			list, used := w.copied(), w.copied()
+			list.Holds, used.Spans = []hash{hidden.key()}, map[uint64]span{erased.Run: {1, 1}}
+			w.write(0, linesFile, encode(list, hidden, list))
+			w.write(1, linesFile, encode(used))
+			check(t, w.boot())
+			w.shows("")
+		})
 	}
 }
 
