@@ -43,10 +43,10 @@ func (o *Outbox) madeAfter(key string) mark.Mark {
 // hasEveryKey reports whether the node has a record of each key that it has ever sent.
 func (o *Outbox) hasEveryKey() bool { return o.forgotten.upTo.None() && o.history.unbroken() }
 
-// provesFirstTry is for an offer whose key the log has no record of. It is false if hasEveryKey makes a proof needless.
+// provesFirstTry is for an offer whose key the log has no record of. The node may cease to have every key while that waits.
 func (o *Outbox) provesFirstTry(offer *mail.Offer) bool {
 	switch {
-	case o.hasEveryKey() || !o.isNew(offer):
+	case !o.isNew(offer):
 		return false
 	case offer.IdempotencyKey == "" || offer.NewKey || o.forgotten.upTo.None():
 		return true

@@ -83,3 +83,16 @@ func TestASenderThatHasLostHistoryClaimsAfterItsNextReceipt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStampedLetterStaysAFirstTryWhenItsSenderBeginsToForget(t *testing.T) {
+	s := newScript(t)
+	s.Own.Size, s.head.Position, s.absent = 1<<20, letter.Position(at(1)), true
+	s.offerKeyed("order-"+s.o.KeyStamp(), time.Hour)
+	s.Wait(time.Second)
+	s.absent = false
+	s.drownFar(1)
+	s.o.forgotten.upTo = s.Log.Head() // as after much mail to other names
+	if s.Wait(time.Minute); s.pieces() == 0 {
+		t.Error("it has not left")
+	}
+}
