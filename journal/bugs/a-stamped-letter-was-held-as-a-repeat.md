@@ -8,4 +8,4 @@
 
 **Test.** `TestAStampedLetterStaysAFirstTryWhenItsSenderBeginsToForget`.
 
-**Cost.** One byte in the record of each such letter.
+**Cost.** None, as the mark is now in the byte that begins the tag. With a byte of its own, `TestLargeLettersAreOnTimeInSomeSlowNetworks` had 28 late dice of 64 in place of 19, where it allows 22.
