@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"harborline.example/voltmesh/internal/mesh/field"
 	"harborline.example/voltmesh/internal/mesh/post"
 	"harborline.example/voltmesh/internal/wire"
 )
@@ -45,7 +46,7 @@ func (q *queue) turn(now time.Duration, found bool) time.Duration {
 }
 
 // resume is for a queue that has a way, and its turn. After an outage thousands do so at once, and would fill the lanes of
-// fresh mail at the first links that are back. So they take the backlog's, where no thin link makes that a long wait.
+// fresh mail at the first links that are back. So they take the backlog's, where no link is so thin that it makes that a long wait.
 func (q *queue) resume(now time.Duration) {
 	if q.misses == 0 {
 		return
@@ -53,5 +54,5 @@ func (q *queue) resume(now time.Duration) {
 	if !q.o.Office.Absent(q.to.name) {
 		q.path.Returned()
 	}
-	q.misses, q.resumed = 0, now >= q.waitsAt+worthHaste && q.path.Limit().Thin == 0
+	q.misses, q.resumed = 0, now >= q.waitsAt+worthHaste && q.path.Limit().Thin <= field.MostRoomy
 }

@@ -203,3 +203,18 @@ func TestTheRecordThatAHeldDatagramNeedsGoesAheadAtAGate(t *testing.T) {
 		t.Errorf("the letter took %v more", took[0])
 	}
 }
+
+// In a flood of texts, most letters wait at the gate as questions.
+func TestQuestionsThatWaitAtAGateCountAsItsWork(t *testing.T) {
+	s := newShore(t, sim.Options{Seed: 1, Workers: 1}, nil)
+	s.loseFibre()
+	s.Run(time.Minute)
+	s.queueAtGate(30, relay.Packet{Behind: 1000}, 40)
+	s.queueAtGate(8, relay.Packet{}, 260)
+	s.Run(2 * time.Second)
+	tamper(s.Network, "m20", func(r *relay.Relay, _ time.Duration) {
+		if load := r.Fields.Tightest().Load; load <= 1 {
+			t.Errorf("the gate shows a load of %d", load)
+		}
+	})
+}
