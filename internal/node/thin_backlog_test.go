@@ -21,6 +21,14 @@ func strandedTown(t *testing.T, seed uint64, senders int, offers []mail.Offer, b
 	return net
 }
 
+// misledTown is a strandedTown whose senders have only known a fibre, which stays cut. So they accept more than the bridge carries.
+func misledTown(t *testing.T, seed uint64, senders int, offers []mail.Offer, bridge sim.Link) *sim.Network {
+	fibre := cable(nth(102), eastern(nth(2)), 10*ms, 20000)
+	net := strandedTown(t, seed, senders, offers, bridge, fibre)
+	net.Cut(fibre.A, fibre.B)
+	return net
+}
+
 func strand(t *testing.T, seed uint64, senders int, offers []mail.Offer, bridges ...sim.Link) (_ *sim.Network, accepted int) {
 	links := append([]sim.Link{cable("east", "clinic", 2*ms, 20000)}, bridges...)
 	for i := range 4 {
@@ -95,7 +103,7 @@ func TestLettersThatFailInABacklogAreSoonSettled(t *testing.T) {
 	large := offer("clinic", 16_000)
 	large.Deadline = 5 * time.Minute
 	threeSeeds(t, func(t *testing.T, seed uint64) {
-		net := strandedTown(t, seed, senders, repeated(large, each), cable(nth(100), "east", 10*ms, 10))
+		net := misledTown(t, seed, senders, repeated(large, each), cable(nth(100), "east", 10*ms, 10))
 		net.Run(large.Deadline - time.Minute + resumption)
 		open := 0
 		for i := range senders {
@@ -124,7 +132,7 @@ func TestPiecesOfFailedLettersCrossNoMore(t *testing.T) {
 	threeSeeds(t, func(t *testing.T, seed uint64) {
 		letter, bridge := offer("clinic", 16_000), cable(nth(100), eastern(nth(0)), 20*ms, 10)
 		letter.Deadline = 3 * time.Minute
-		net := strandedTown(t, seed, 24, repeated(letter, 8), bridge)
+		net := misledTown(t, seed, 24, repeated(letter, 8), bridge)
 		net.Run(2*time.Minute + resumption)
 		before := net.Counters(bridge.A, bridge.B).OtherBytes
 		net.Run(resumption)
@@ -135,12 +143,56 @@ func TestPiecesOfFailedLettersCrossNoMore(t *testing.T) {
 }
 
 func TestATownThatIsCutOffAcceptsNoMoreThanItsBridgeCarries(t *testing.T) {
-	knownissue.Expect(t, "A town that is cut off can accept more than its bridge carries")
 	letter := offer("clinic", 16_000)
 	letter.Deadline = 20 * time.Minute
 	net, accepted := strand(t, 1, 24, repeated(letter, 8), cable(nth(100), eastern(nth(0)), 20*ms, 10))
+	if net.Run(letter.Deadline); len(net.Inbox("clinic")) < accepted || accepted < 24 {
+		t.Errorf("%d of %d have arrived", len(net.Inbox("clinic")), accepted)
+	}
+}
+
+func TestATownThatHasOnlyKnownAFibreAcceptsNoMoreThanItsBridgeCarries(t *testing.T) {
+	knownissue.Expect(t, "A town that is cut off can accept more than its bridge carries")
+	letter, fibre := offer("clinic", 16_000), cable(nth(102), eastern(nth(2)), 10*ms, 20000)
+	letter.Deadline = 20 * time.Minute
+	net, accepted := strand(t, 1, 24, repeated(letter, 8), cable(nth(100), eastern(nth(0)), 20*ms, 10), fibre)
+	net.Cut(fibre.A, fibre.B)
 	if net.Run(letter.Deadline); len(net.Inbox("clinic")) < accepted {
 		t.Errorf("%d of %d have arrived", len(net.Inbox("clinic")), accepted)
+	}
+}
+
+// Ten photos at once, and 29 more among texts in the next 70 minutes. The town lies beyond a link of 10 kbit/s.
+func TestAHomeCanWriteADaysMailToNamesThatAreOff(t *testing.T) {
+	net := settled(t, 1, cable("home", "next-door", ms, 10_000), cable("next-door", "town", 20*ms, 10))
+	net.Cut("next-door", "town")
+	net.Run(time.Minute)
+	var answers []*sim.Answer
+	for i := range 300 {
+		letter := mail.Offer{To: nth(i % 10), Body: make([]byte, 300)}
+		if i < 10 || i%10 == 3 {
+			letter.Body = make([]byte, 60_000)
+		}
+		answers = append(answers, net.Send("home", letter))
+		net.Run(time.Duration(i/10) * time.Second)
+	}
+	if net.Run(resumption); taken(answers) < len(answers) {
+		t.Errorf("%d of %d offers were accepted", taken(answers), len(answers))
+	}
+}
+
+func TestNamesThatAreOffShareTheirSendersPartOfAThinLink(t *testing.T) {
+	net := settled(t, 1, cable("home", "next-door", ms, 10_000), cable("next-door", "town", 20*ms, 10))
+	net.Cut("next-door", "town")
+	net.Run(time.Minute)
+	var answers []*sim.Answer
+	for i := range 100 {
+		answers = append(answers, net.Send("home", mail.Offer{To: nth(i), Body: make([]byte, 60_000), Deadline: time.Hour}))
+		net.Run(time.Second)
+	}
+	text, near := net.Send("home", offer(nth(100), 300)), net.Send("home", offer("next-door", 60_000))
+	if net.Run(resumption); taken(answers) == 0 || taken(answers) > 10 || taken([]*sim.Answer{text, near}) != 2 {
+		t.Errorf("%d photos were accepted; a text got %+v, and a photo for a name that is on %+v", taken(answers), text, near)
 	}
 }
 

@@ -66,7 +66,7 @@ func (p *Path[T]) Add(at time.Duration, size int) {
 		p.meter = newMeter(at)
 	}
 	if p.waiting.letters == 0 {
-		p.paidAt = at // after a restart, that is before the clock began
+		p.paidAt, p.awaitedAt = at, 0 // after a restart, that is before the clock began
 		// A near sender's flood often runs dry for a moment. The others have gathered by now, so it is no new burst.
 		if !recent(at, max(p.refusedAt, p.markedAt)) || at > p.ackedAt+floodedPatience {
 			p.busyAt, p.paused = at, false
@@ -112,9 +112,11 @@ func (p *Path[T]) trickle() float64 {
 	return max(rate, leastTrickle)
 }
 
-// pay lets the trickle run, unless the name or a relay on the way is answering.
+// pay lets the trickle run, unless the name or a relay on the way is answering. Nor does it while the way is overloaded,
+// which explains the silence: a sender with many names would have a trickle for each, past its allowance.
+// A long alert has its own pace, and must leave the allowance to other mail.
 func (p *Path[T]) pay(now time.Duration) {
-	if !p.answering && now > p.paidAt {
+	if !p.answering && (p.Limit().Load <= 1 || p.yields) && now > p.paidAt {
 		p.debt = max(0, p.debt-p.trickle()*(now-p.paidAt).Seconds())
 	}
 	p.paidAt = max(p.paidAt, now)
@@ -131,6 +133,9 @@ func (p *Path[T]) Refuse(now time.Duration, size, slowestLink int) (retryAfter t
 	p.pay(now)
 	own := float64(max(size, leastBody))
 	room, limited := p.room(now, size, slowestLink)
+	if most := p.decidable(now); most < room {
+		room, limited = most, true
+	}
 	if p.debt+own <= room {
 		return 0
 	}
@@ -155,19 +160,31 @@ func (p *Path[T]) Outruns(now time.Duration, size int) bool {
 	return p.paused
 }
 
-// Unproven reports whether more is waiting than a usual radio could soon carry, or than the path is known to, and
-// its rate is still being measured. If none of the node's links has a rate, nothing else would bound such a burst.
-func (p *Path[T]) Unproven(now time.Duration) bool {
-	return !p.Silent() && p.Limit().Thin == 0 && now < p.meter.since+gathering &&
-		p.waiting.cost() > max(relay.LeastUsualRate, p.rate(now))*Patience.Seconds()
+// Unproven reports whether more is waiting than a guess allows, while the path has yet to show its rate or a first verdict.
+// A body of that size should wait for those. slowestLink is as for Refuse.
+func (p *Path[T]) Unproven(now time.Duration, size, slowestLink int) bool {
+	if p.Silent() || p.Limit().Thin != 0 {
+		return false
+	}
+	guess, measuring := lead(size, slowestLink), 2*gathering
+	if slowestLink == 0 { // nothing else would bound its burst
+		guess, measuring = relay.LeastUsualRate*Patience.Seconds(), gathering
+	}
+	return now < p.meter.since+measuring && p.waiting.cost() > max(guess, p.rate(now)*Patience.Seconds()) ||
+		p.undecided(now, size)
+}
+
+// patience is how long a letter that is accepted now may have to wait.
+func (p *Path[T]) patience(now time.Duration) time.Duration {
+	if recent(now, p.refusedAt) || p.Silent() {
+		return floodedPatience
+	}
+	return Patience
 }
 
 // room is how many bytes of bodies may wait. It is limited if it comes from a rate, and not from the lead.
 func (p *Path[T]) room(now time.Duration, size, slowestLink int) (room float64, limited bool) {
-	wait, flooded := Patience, recent(now, p.refusedAt)
-	if flooded || p.Silent() {
-		wait = floodedPatience
-	}
+	wait, flooded := p.patience(now), recent(now, p.refusedAt)
 	carried := func(rate float64) float64 { return rate * wait.Seconds() * float64(p.waiting.bytes) / p.waiting.cost() }
 
 	// The path's rate was measured on bytes that have arrived, so it judges only the letters that have yet to begin.

@@ -58,3 +58,18 @@ func TestNoSizeOfLetterPassesForLightForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingFreesNoAllowanceOnAnOverloadedWay(t *testing.T) {
+	var loaded flow.Loaded
+	var p flow.Path[int]
+	now, limit := time.Hour, field.Limit{Thin: 10, Load: 12}
+	p.SetWay(limit, true)
+	for flow.Fits(&loaded, now, &p, limit, 800) {
+		p.Add(now, 800)
+		flow.Weigh(&loaded, now, &p)
+	}
+	now += time.Minute
+	if flow.Weigh(&loaded, now, &p); flow.Fits(&loaded, now, &p, limit, 800) {
+		t.Error("a letter fits, though none has left")
+	}
+}

@@ -3,6 +3,8 @@ package letter
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"harborline.example/voltmesh/internal/mail/flow"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	MaxPieces = (MaxContent + PieceSize - 1) / PieceSize
 	// A sender begins a letter only while those that it has begun, and has no verdict on, cost less than Window.
 	// A destination holds that much for it, and the letter that passes it.
-	Window = 512 << 10
+	Window = flow.MostBegun
 	// A report of [Room] for a person is good for letters until they have cost this much, however full her node is.
 	RoomBytes = 32 << 10
 )

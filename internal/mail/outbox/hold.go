@@ -109,13 +109,14 @@ func (hs *held) answerAsked(now time.Duration, id string) {
 func (hs *held) dependsOnWay(now time.Duration, offer *mail.Offer) bool {
 	o := hs.o
 	tightest := o.Office.Tightest()
-	if offer.Urgent || tightest == (field.Limit{}) {
+	q, size := o.queueOf(offer.To), offer.Size()
+	strands := o.strands(offer, q)
+	if offer.Urgent || tightest == (field.Limit{}) && !strands {
 		return false
 	}
-	q, size := o.queueOf(offer.To), offer.Size()
 	limit, known := o.way(now, offer.To, q)
-	if known || limit == (field.Limit{}) || q != nil && q.misses >= missingAfter ||
-		flow.Fits(&o.loaded, now, q.pathIfAny(), tightest, size) && (q == nil || q.path.Refuse(now, size, o.SlowestLink) == 0) {
+	if known || q != nil && q.misses >= missingAfter || !strands && (limit == (field.Limit{}) ||
+		flow.Fits(&o.loaded, now, q.pathIfAny(), tightest, size) && (q == nil || q.path.Refuse(now, size, o.SlowestLink) == 0)) {
 		return false
 	}
 	_, found := o.Office.Locate(now, offer.To)
@@ -134,7 +135,7 @@ func (hs *held) outruns(now time.Duration, offer *mail.Offer) bool {
 // unproven reports whether an offer's path, or the node's own links, have yet to show that they can carry what is waiting.
 func (hs *held) unproven(now time.Duration, offer *mail.Offer) bool {
 	q, copying := hs.o.queueOf(offer.To), hs.log.Copier.Forecast(now, len(offer.Body))
-	return !copying.Sure && copying.Wait >= longestHold/2 || hs.o.SlowestLink == 0 && q != nil && q.path.Unproven(now)
+	return !copying.Sure && copying.Wait >= longestHold/2 || q != nil && q.path.Unproven(now, offer.Size(), hs.o.SlowestLink)
 }
 
 // found ends the wait for a name's look-up.
@@ -160,11 +161,21 @@ func (hs *held) answer(now time.Duration, name identity.Name) {
 	}
 }
 
+// over reports whether what an offer waits for has come, where nothing calls found.
+func (hs *held) over(now time.Duration, h *heldOffer) bool {
+	switch {
+	case h.behind:
+		return now >= h.until || !hs.o.author.Storing(h.offer.To)
+	case h.unproven:
+		return !hs.unproven(now, &h.offer)
+	}
+	return !h.burst && hs.o.Office.Absent(h.offer.To)
+}
+
 // advance answers the offers that have waited long enough, and returns when more will have.
 func (hs *held) advance(now time.Duration) (next time.Duration) {
 	for _, name := range slices.Clone(hs.names) {
-		if waiting := hs.byName[name]; len(waiting) > 0 && (waiting[0].unproven && !hs.unproven(now, &waiting[0].offer) ||
-			waiting[0].behind && (now >= waiting[0].until || !hs.o.author.Storing(name))) {
+		if waiting := hs.byName[name]; len(waiting) > 0 && hs.over(now, &waiting[0]) {
 			hs.found(now, name)
 		}
 	}

@@ -165,7 +165,10 @@ func (l *limits) admitToStage(now time.Duration, offer *mail.Offer) error {
 func (l *limits) admitToWay(now time.Duration, offer *mail.Offer) error {
 	o := l.o
 	q := o.queueOf(offer.To)
-	limit, _ := o.way(now, offer.To, q)
+	limit, known := o.way(now, offer.To, q)
+	if !known && o.strands(offer, q) {
+		return &mail.Busy{Cause: "as much mail is waiting for names out of reach as a slow link could carry by this deadline", RetryAfter: retryWhenFull}
+	}
 	if !flow.Fits(&o.loaded, now, q.pathIfAny(), limit, offer.Size()) {
 		flow.Refused(&o.loaded, now, q.pathIfAny())
 		return errLoaded

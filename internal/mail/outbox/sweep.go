@@ -53,6 +53,9 @@ func (q *queue) sweepOn(now time.Duration, c *chain, letters int) (asked bool) {
 func (o *Outbox) answered(now time.Duration, m *message) {
 	q := m.to.queue
 	q.fitness.decided(now, m)
+	if m.begun {
+		q.path.Decided(now, m.begunAt)
+	}
 	q.sweeps, q.sweepAt = 0, min(q.sweepAt, now+leastSweep)
 	if m.asking != notAsking {
 		q.sweepOn(now, m.chain, 2)
