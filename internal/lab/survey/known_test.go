@@ -83,6 +83,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"overtaken pieces cross twice":         NewPlan(760087, 60),
 		"copies fill some of a sender's links": NewPlan(43032, 100),
 		"a crowd writes to a name that is off": NewPlan(750600368, 60),
+		"two friends follow different anchors": NewPlan(760100616, 60),
 		"a stream outruns its first guess":     NewPlan(760100074, 60),
 	} {
 		t.Run(name, func(t *testing.T) {
