@@ -16,10 +16,6 @@ Each passes in its strict form.
 | `storm_limits_rig.py` | It excused two bugs that are fixed: mail for a dormant person that fails early, and a new person who sees no mail. Ten storms (seed 8811) needed neither excuse. |
 | The limit "Earlier releases" | It had come to allow a wrong order after a store from before 0.4, with no checked proof. That is a known issue. |
 
-## Looser, and still standing
-
-- **A regression is an expected failure.** `TestAnEarlierBootAheadBringsNoEndedWarningBackAtItsSender` is new, but passes on 0.7. So 0.8 shows an ended bulletin at its sender where 0.7 did not. It is [what is left](bugs/one-boot-ahead-brought-a-warning-back.md) of the cost of another fix.
-
 ## Narrowed since
 
 Each planted fault was excused before, and is a violation now. 500 floods from 3000000000, 1,500 seeds of `friends` and 150 of `apps` had three failures, and the old judges find the same three.
@@ -69,3 +65,26 @@ Two of [its three wide rules](record-of-floods-and-roles.md) now read the answer
 The third rule stays: mail that was `delivered` to a node which is gone for good is not followed up.
 
 `--doctor` was run again on a new record, and caught 105 of its 109 falsifications. Two more were caught on a flood's record. HO2 was caught on neither, and VO2 had no case.
+
+## From c28948da to 9b3be3fc
+
+Another model read each changed or removed line of the tests and judges. New tests were not read.
+
+| Change | Verdict |
+|---|---|
+| The hamlet's radio, and four scripts on 0.5 | See [the one](bugs/a-hamlets-long-list-took-minutes.md) and [the others](code-for-old-programs.md). Two checks are restored. |
+| "A failed carried message can settle minutes late" is gone | **Not shown to be fixed.** Two of its six seeds pass only since their dice moved, and no test plays them now. |
+| Its seed 1490302887 is not listed | Sound. Shrunk again, it has no disk with the letter when the outcome is due, and that comes 1.4 s after one is back. The search still calls it late. |
+| The known issue of two large towns is gone (KT14) | The test is stricter. But no change was aimed at it, and 14.5 s of 15 may be luck. |
+| `TestAnEarlierBootAheadBringsNoEndedWarningBackAtItsSender` meets a friend | Looser than what 0.7 passed. The lone sender's two histories have the same three dates, and were not refuted. |
+| `TestRevocationsStayWithinTheMemory` stops once the register is full | Justified, as the node now refuses there, which a test on real processes shows. By itself it would pass a register that is always full. |
+| Three scripts on shared radios became simulator tests | The deleted scripts were played once more, and hold: 12 s of 30, 30 s of 45, and 27 s of 30. |
+| A used-up radio with a way round | The old case passes unchanged, and the expected failure is a harder one. |
+| Two tests of a backlog use `misledTown` | Only the set-up changed, so that senders still accept too much. |
+| `TestASmallNodesLogKeepsItsNewestLines` reads the whole inbox | Shorter pages on a router had broken it. The reader made this change itself, and the verdict is the same. |
+| Eight radios, ext4 with no journal, a start with every friend off, a role with a node's name | Stricter |
+
+Two sums are right, but prove no limit, and both stay known issues.
+
+- **300 kB take 37.5 s at 64 kbit/s (KT9).** Most of that is freed mail, which a catch-up need not fetch.
+- **[A catch-up takes 70 minutes of a friend's airtime](waits-on-a-channel.md#a-friends-airtime).** That follows from the node's own rule of 90 s in hand and 180 an hour. A share of 10% would allow all 300 s in one hour.
