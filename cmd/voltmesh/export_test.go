@@ -164,10 +164,8 @@ func TestASmallNodesLogKeepsItsNewestLines(t *testing.T) {
 	for _, count := range slices.Concat(slices.Repeat([]int{250}, 40), slices.Repeat([]int{1}, 60)) {
 		results, err := m.api.SendBatch(t.Context(), slices.Repeat([]client.Offer{{To: m.name}}, count), client.SendOptions{})
 		check(t, err)
-		for m.status().Mail.Unread > 0 { // a router's pages are short
-			page, err := m.api.Inbox(t.Context(), "", time.Second)
-			check(t, errors.Join(err, m.api.Ack(t.Context(), page.Cursor)))
-		}
+		page, err := m.api.Inbox(t.Context(), "", time.Second)
+		check(t, errors.Join(err, m.api.Ack(t.Context(), page.Cursor)))
 		for _, r := range results {
 			if r.ID != "" {
 				ids = append(ids, r.ID)

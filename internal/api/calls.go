@@ -101,10 +101,6 @@ func (s *server) inbox(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A page that filled the memory would be cut off by any other call, and its reader might never get through.
-	if third := s.memory.size / 3; inboxBytes(most, min(most*mail.MaxBody, mail.PageBytes)) > third {
-		most = min(most, third/(entryBytes+mail.MaxBody)-2) // two are for the buffer
-	}
 	look, err := s.inboxOf(r)
 	if err != nil {
 		return nil, err
@@ -113,7 +109,7 @@ func (s *server) inbox(r *http.Request) (any, error) {
 	err = poll(r, deskOf(r).InboxGrowth, func() (bool, error) {
 		// While memory is short, a page has one message, so that many readers are served at once.
 		held, limit := claimOf(r), most
-		if !held.try(inboxBytes(limit, min(limit*mail.MaxBody, mail.PageBytes))) {
+		if !held.try(inboxBytes(limit, min(limit*mail.MaxBody, mail.PageBytesWithin(s.memory.forMail)))) {
 			limit = 1
 			if err := held.take(r.Context(), inboxBytes(1, mail.MaxBody)); err != nil {
 				return false, err

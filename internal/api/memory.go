@@ -13,7 +13,7 @@ import (
 const (
 	// maxMemory is the most that all calls together may hold in bodies and pages. It has room for three of the largest pages.
 	maxMemory = 16 << 20
-	// leastMemory is for a small router, whose pages of the inbox are shorter.
+	// leastMemory is for a small router, and has room for three of its pages.
 	leastMemory = maxMemory / 3
 	// smallBody is not counted, so a short message never waits. A connection's own buffers are twice as large.
 	smallBody = 4 << 10
@@ -24,6 +24,7 @@ const (
 // A memory is shared by all calls, first come, first served.
 type memory struct {
 	size    int
+	forMail int64 // see ShareMemory
 	free    *semaphore.Weighted
 	waiting atomic.Int32
 	bodies  *memory // a smaller one for those of requests, or nil
@@ -34,6 +35,7 @@ func (m *memory) limit(size int) { m.size, m.free = size, semaphore.NewWeighted(
 // ShareMemory gives answers and the bodies of requests their parts of a node's memory for mail. It must come before the first
 // call. A body that is under way is also in the log's next write and in its copies, so that part is small.
 func (s *Server) ShareMemory(forMail int64) {
+	s.memory.forMail = forMail
 	s.memory.limit(int(min(max(forMail/2, leastMemory), maxMemory)))
 	if share := forMail / 8; share < maxMemory {
 		s.memory.bodies = new(memory)
