@@ -64,3 +64,8 @@ With heavier signals, the twin's lower price and a load's end told at once, 22 f
 
 What is left is mostly refusals while an end's own links are full of copies, texts of a sender that is also flooding, and backlogs that take a few percent longer than the judge's queue.
 Seed 760100791 is called undrained for a letter whose only copy was on a lost disk, which is a stated limit.
+
+With all changes, and the links' measured rates, the twelve runs of the clinics have 4 refusals, of which 3 are needless.
+Seed 1390105 has no late or refused letter in ten dice, and 791044 none with its own, so their bounds are 0.6's again: none, and six.
+Seed 90 has 162 late letters in eight dice, against 141 before and about 56 at 0.6. Its bound of 200 stays.
+A storm of 1,000 keeps its p99 (358 and 359 ms), and so does `shapes.py radio` on 1,200 (1,799 ms), on one seed each.

@@ -114,9 +114,9 @@ func TestSeedsThatAreLateWithSomeDice(t *testing.T) {
 		dice     int
 		mostLate int // letters that are late or refused, with all those dice together
 	}{
-		"one timeout makes a name seem off":    {NewPlan(1390105, 60), 3, 3},
+		"one timeout makes a name seem off":    {NewPlan(1390105, 60), 3, 0},
 		"a flood fills a ring of thin bridges": {NewPlan(90, 100), 8, 200},
-		"a crowd in a large town is refused":   {NewPlan(791044, 0), 1, 12},
+		"a crowd in a large town is refused":   {NewPlan(791044, 0), 1, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
