@@ -14,11 +14,13 @@ All of those measures went by how late an answer was, which cannot tell a slow w
 
 With none of the last three, 166 of the 229 fail. A letter of 2 kB, sent as a radio with a deep buffer falls to 4 kbit/s, took 19 to 37 s, and now takes 13 to 18. A link that is told its rate needs 9.
 
-**KU12 gains little.** Of 1,500 new seeds from 770000000, 102 failed before and 94 after. That was before a stated rate had to be three times off, and not twice.
+**KU12 gains little.** Of 1,500 new seeds from 770000000, 102 failed before and 91 after.
 
-**Cost.** Seeds with a refusal rose from 4 to 11, since senders now learn that a way is thin. The judge still takes the link at its stated rate, so it counts those.
+**Cost.** Seeds with a refusal rose from 4 to 12, since senders now learn that a way is thin. The judge still takes the link at its stated rate, so it counts those.
 The [age behind a link that is slow one way](bugs/an-age-behind-a-link-that-is-slow-one-way.md) is too low with 33 of 40 dice of its seed, from 11, and in one of the new seeds. Why was not traced.
 A link that mends keeps its low rate until a long packet or a quick ping crosses, or for a minute.
+
+Two seeds of the islands have the same counts as before. Three of a storm of 1,000 and of the radio coast of 1,200 kept their medians, and their p99 to 2%, in the build before the last two rows below were mended.
 
 ## Tried, and not kept
 
@@ -32,6 +34,8 @@ A link that mends keeps its low rate until a long packet or a quick ping crosses
 | Its second: one parcel at a time after a surprise | 104 of 127 against 106, with more late letters. |
 | The gauge also times lone packets, or resets the link's timers | No difference. |
 | The keepers get the rate as a guess only | As many refusals, since those come from the way's limit. |
+| Any recalled parcel is dropped once it has crossed | Survey seed 1390105 failed, one storm's slowest resume went from 3.1 s to 8.6, and two seeds of the islands had about 300 refusals for 13. Those may be moved dice, but after a cut the second copy can be the one that gets on. |
+| The gauge replaces a stated rate that is twice too high | It took 36 kbit/s for 20 in a hamlet, whose pinned seed then failed. It must now be three times. |
 
 ## What is left
 
