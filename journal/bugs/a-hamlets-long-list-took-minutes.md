@@ -22,6 +22,8 @@
 
 **Two demands that could not both hold.** `TestMailForThousandsOfAbsentNamesTakesLittleOfAHamletsRadio` allowed 12% of the first minute. To find the names that are on within 30 s, all 2,400 must cross by then. At nearly 3 bytes each, that is 18% of a minute of 5 kbit/s. Ten seconds of the radio harm users less than minutes of waiting. The test now allows the list once and 6% beside it, and demands 8% of the next four minutes, which it did not check before.
 
+**A second tester** sent a neighbour's alert with only six new names. Those were left to the next ordinary poll, which was far behind in its round, and took over 300 s. They are now left to it only if it has room for all that wait, and take 5 s in the simulator.
+
 **Left.** The ration holds about 3,000 names at 5 kbit/s. A longer list goes on at the slow pace.
 
 **Test.** `TestAHamletsLongListReachesThoseWhoAreOnOrComeBack`.

@@ -76,10 +76,10 @@ func (u *unheard) notePoll(ids []wire.ID) {
 	u.names = slices.DeleteFunc(u.names, u.stands)
 }
 
-// pollUnheard leaves a few to the next ordinary poll, unless it has begun on more. It returns when it has more to do.
+// pollUnheard leaves them to the next ordinary poll if that has room for all that wait. It returns when it has more to do.
 func (a *agent) pollUnheard(now time.Duration) time.Duration {
 	u := &a.unheard
-	if len(u.names) == 0 || len(u.names) <= mostPolledAbroad && now > u.nextAt+gatePatience {
+	if len(u.names) == 0 || len(a.unpolled)+len(a.foremost) <= mostPolledAbroad {
 		return wire.Never
 	} else if now < u.nextAt {
 		return u.nextAt

@@ -113,16 +113,27 @@ func TestMailFromAHamletForKnownNamesThatAreOffTakesLittleOfItsRadio(t *testing.
 	})
 }
 
+func (s *shore) alert(from identity.Name, names []identity.Name) {
+	s.Do(from, func(n *node.Node, now time.Duration) {
+		n.StartAlert(now, mail.Alert{ID: "flood", Key: "flood", Body: []byte("flood"), Deadline: time.Hour, Names: names}, func(_ mail.AlertState, err error) {
+			if err != nil {
+				s.t.Error(err)
+			}
+		})
+	})
+}
+
 func TestAHamletsLongListReachesThoseWhoAreOnOrComeBack(t *testing.T) {
 	t.Run("an alert", func(t *testing.T) {
 		expectALongListToCross(t, func(s *shore, names []identity.Name) {
-			s.Do("h5", func(n *node.Node, now time.Duration) {
-				n.StartAlert(now, mail.Alert{ID: "flood", Key: "flood", Body: []byte("flood"), Deadline: time.Hour, Names: names}, func(_ mail.AlertState, err error) {
-					if err != nil {
-						s.t.Error(err)
-					}
-				})
-			})
+			s.alert("h5", names)
+		})
+	})
+	t.Run("a neighbour's alert to the same absent names first", func(t *testing.T) {
+		expectALongListToCross(t, func(s *shore, names []identity.Name) {
+			s.alert("h9", slices.DeleteFunc(slices.Clone(names), func(name identity.Name) bool { return name[0] == 'm' }))
+			s.Run(promised)
+			s.alert("h5", names)
 		})
 	})
 	t.Run("letters", func(t *testing.T) {

@@ -100,7 +100,7 @@ func (g *Guard) hearAnswer(now time.Duration, f *friend, m *keeper.Message) {
 	f.undecided = len(m.Unsynced) > 0 && !f.knownIn(m.Life)
 	g.friends.noteAnswer(now, f, m)
 	if c := g.catchUp; c != nil {
-		if g.doubtCopy(now, m) {
+		if g.ranSince(m) && g.doubtCopy(now) {
 			return
 		}
 		if g.barUnlessCarried(f, m, c.heldBy(f, m, held), err == nil); g.HalfOpen() {

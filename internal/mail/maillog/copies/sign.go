@@ -36,8 +36,11 @@ func (g *Guard) Vouch(now time.Duration, m mark.Mark, safe bool, witness string)
 		return true
 	}
 	if g.HalfOpen() && m.Term > g.row.Head.Term { // that is from before the loss, or the friends will show otherwise
-		g.aim, g.above = raiseTerm, m.Term
-		g.pauseNow(now)
+		if !g.doubtCopy(now) { // no friend can show that once the term is higher
+			g.aim = raiseTerm
+			g.pauseNow(now)
+		}
+		g.above = m.Term
 		return false
 	}
 	g.Contradict(now, witness)
