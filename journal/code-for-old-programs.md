@@ -10,7 +10,7 @@
 | The long forms of requests and answers | Kept | 0.6 and 0.7 send them first. |
 | The gossip, digests and link revision of 0.6, and `partial` inside a batch's results | Kept | 0.6 must upgrade node by node, and its Go client takes no other field. |
 
-Three scripts used the new commands on a running 0.5 to set up or to count. They now use that release's own. `command_refuses_a_node_it_used_to_reach` was an expected failure, and now demands the refusal and its remedy.
+Three scripts and three tests used the new commands on a running 0.5 to set up or to count. They now use that release's own. `command_refuses_a_node_it_used_to_reach` was an expected failure, and now demands the refusal and its remedy.
 
 **Second reading.** All four scripts were played again.
 

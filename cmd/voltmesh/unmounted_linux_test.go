@@ -563,7 +563,7 @@ func TestAnotherMountDoesNotPassForTheDisk(t *testing.T) {
 			})
 			b.awaitCopies()
 			a.kill()
-			id := b.do("send", a.name, "only on that disk")
+			id := release{T: t, program: program}.do(b.dir, "send", a.name, "only on that disk")
 			b.kill()
 			mount(point)
 			a.start()

@@ -23,6 +23,7 @@ import (
 
 	"harborline.example/voltmesh/client"
 	"harborline.example/voltmesh/internal/access"
+	"harborline.example/voltmesh/internal/access/register"
 	"harborline.example/voltmesh/internal/apps/conversation"
 	"harborline.example/voltmesh/internal/apps/invite"
 	"harborline.example/voltmesh/internal/apps/mute"
@@ -162,7 +163,7 @@ var (
 		"invite":             {invite.ErrRefused, mail.ErrDiskFull},
 		"accept":             {invite.ErrRefused, invite.ErrNone, mail.ErrDiskFull},
 		"endInvitation":      {invite.ErrNone, mail.ErrDiskFull},
-		"redeem":             append([]error{errSpent}, ofMail...),
+		"redeem":             append([]error{errSpent, register.ErrFull}, ofMail...),
 		"trace":              {node.BarredError{Bar: node.Revoked}, node.BarredError{Bar: node.Conflict}},
 		"reload":             {ErrNoWiFi},
 		"giveUp":             {mail.ErrNotAwaited},
