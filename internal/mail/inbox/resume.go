@@ -21,6 +21,7 @@ type oldEntries struct {
 	sorted  bool
 	freed   map[mark.Mark]bool // out of turn
 	cleared map[mark.Mark]bool // likewise, with all earlier ones of their senders
+	taken   ids                // of keyed letters, by their marks; see repeats.go
 	heard   bool               // of any record, since the last call of Grew
 }
 
@@ -44,8 +45,19 @@ func (in *Inbox) HearOld(r maillog.Record) {
 		for m := range readMarkList(rest) {
 			old.cleared[m] = true
 		}
-	case kindEntry:
-		if c, err := parseRecord(r.Data); err == nil && c.from != in.Name && r.Home.Batch.Has(r.Mark) { // a trim's copy of one is no part of the row
+	case kindID:
+		if g, row, err := parseID(r.Data); err == nil && !g.refused && !g.own {
+			old.taken.put(r.Mark, gist{}, row)
+		}
+	case kindEntry, kindTaken:
+		c, err := parseRecord(r.Data)
+		if err != nil || c.from == in.Name {
+			return
+		}
+		if c.tag.Keyed() {
+			old.taken.put(r.Mark, gist{}, idRow{digest: old.taken.digest(c.from, c.tag)})
+		}
+		if c.entry != nil && r.Home.Batch.Has(r.Mark) { // a trim's copy of one is no part of the row
 			old.list, old.sorted = append(old.list, oldEntry{r.Mark, r.Home, c.entry.tray}), false
 		}
 	}
