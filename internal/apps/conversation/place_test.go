@@ -26,7 +26,7 @@ func TestThePageAloneLetsAHalfOpenNodeTakeMail(t *testing.T) {
 	w.Kill(farm)
 	w.restart(w.Wipe)
 	w.get("new") // with no page open
-	if w.alwaysShows("gap unopened* seen new*"); !w.boot.HalfOpen() {
+	if w.alwaysShows("gap unopened* new*"); !w.boot.HalfOpen() {
 		t.Fatal("the node is not half open")
 	}
 	w.Start(farm)
@@ -106,6 +106,22 @@ func TestAHalfOpenNodeShowsNothingThatWasErased(t *testing.T) {
 	w.restart(w.Wipe)
 	w.wait(time.Minute)
 	w.shows("gap")
+}
+
+func TestAHalfOpenNodeHidesAReadMessageWhoseErasureItLacks(t *testing.T) {
+	w := newTown(t, sim.Options{Check: true}, clinic, farm)
+	w.markRead(clinic, w.get("opened")...)
+	w.markRead(clinic, w.get("unopened", "erased")[1])
+	w.until("the copies", w.covered)
+	w.Kill(clinic)
+	w.eraseRead("")
+	w.Kill(farm)
+	w.Start(clinic)
+	w.restart(w.Wipe)
+	w.wait(time.Minute)
+	if w.shows("gap unopened*"); !w.boot.HalfOpen() {
+		t.Error("the node is not half open")
+	}
 }
 
 func TestAHalfOpenNodeHidesAMessageOnceAnyFriendBringsItsErasure(t *testing.T) {

@@ -17,6 +17,7 @@ func TestSeedsOfRolesReadersAndPagesThatMeetAnImageOrAFailingDisk(t *testing.T) 
 		3500000833: AtApps,  // these open a first page on a failing disk
 		3500000942: AtApps,
 		3500001473: AtApps,
+		3000000290: AtFlood, // a friend's power cut falls between a read mark and its erasure
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if r := NewTrial(seed, aim).Run(); fails(r) {
