@@ -27,6 +27,8 @@ So each packet on the bridges was counted by kind, in 100 s of that scenario, an
 The whole scenario was played once afterwards, with the links' measured rates too. **Seed 1 has 75 late and 239 refused, where it had 30 and 17.** Seed 2 had 17 and 13, and 0.6 has 5 and 8, and 4 and 8.
 Runs fall into two kinds, with about a dozen refusals or with hundreds. Whether these changes make the second kind more common is not known.
 
+The pair shows what is left in small. At 24 letters a second (`TestIslandsThatHealIntoAFloodDeliverInTime`, an expected failure), two seeds have 8 and 6 late letters, and refuse 35 and 28. Before, those were 4 and 1, with 320 and 454 refusals. Version 0.6 has none late, and refuses 267 and 305.
+
 **So it is not yet as good as 0.6.** In the one run with hundreds of refusals that was traced, one of the twin radios held 28 s of mail while the other had room. After a heal, landmarks also seek names across the radios for 5 s, which takes about 500 kB.
 
 | Tried on those 100 s, and not kept | Late; refused |

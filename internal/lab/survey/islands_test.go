@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/lab/check"
 	"harborline.example/voltmesh/internal/lab/draw"
 	"harborline.example/voltmesh/internal/lab/scenario"
@@ -68,5 +69,14 @@ func TestFullRadiosBetweenIslandsCarryLittleButMail(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Version 0.6 refuses a tenth of these letters, and has none late.
+func TestIslandsThatHealIntoAFloodDeliverInTime(t *testing.T) {
+	knownissue.Expect(t, "Mail across a slow or flooded link can be over 30 s late")
+	s := islands(1, 24)
+	if r := must(check.Judge(s, must(sim.Run(s, sim.Options{Seed: 1, Workers: 1})))); r.Violations.Total() > 0 {
+		t.Errorf("%+v", r.Violations)
 	}
 }
