@@ -85,13 +85,12 @@ func (s *Store) BeforeLoss(k Key) (_ Row, found bool) {
 }
 
 // madeLater reports whether a mark is of a half-open term, and later than one of another boot. That is sure while its own boot runs.
-// After that the clocks and the disks must agree: its term has the higher number, and the log has just left it or went on from it
-// without the other.
+// After that the clocks and the disks must agree: its term has the higher number, and the log has just left it. That the log
+// went on from it without the other shows nothing, as a catch-up prefers a branch that was whole to a later one.
 func (s *Store) madeLater(m, other mark.Mark) bool {
 	past := s.log.Past
 	era := past.HalfEra(m.Term)
-	return era != 0 && (m.Boot == s.log.Boot() ||
-		other.Term < m.Term && (era == past.Vouches() || !past.Stray(m.Term) && past.Stray(other.Term)))
+	return era != 0 && (m.Boot == s.log.Boot() || other.Term < m.Term && era == past.Vouches())
 }
 
 // asleep reports whether a row grants something, and a friend that has yet to answer may know of its deletion.

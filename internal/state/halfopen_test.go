@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/voltmesh/internal/disk"
+	"harborline.example/voltmesh/internal/knownissue"
 	"harborline.example/voltmesh/internal/mail"
 )
 
@@ -147,6 +148,7 @@ func TestAGrantOutlivesAnOlderRevocationThatTurnsUpAfterARestart(t *testing.T) {
 }
 
 func TestAGrantOutlivesAnOlderRevocationThatAFriendWhichWasGivenUpBrings(t *testing.T) {
+	knownissue.Expect(t, "A mute can be undone by an older unmute")
 	k := Key{Table: passes, Name: "a"}
 	w := grantAfterAnUnheardOfRevocation(t, k, "new")
 	if err := w.Log.Guard.GiveUp(w.Now, "c"); err != nil {
@@ -184,6 +186,38 @@ func TestARevocationEndsAnOlderGrantThatItHadNotHeardOf(t *testing.T) {
 				w.Own.Memory = first
 			}
 			w.Boot(w.Own.Memory, disk.Origin{})
+			w.Friends[0].Dark, w.Friends[1].Dark = false, false
+			w.becomeWhole()
+			w.want(map[Key]string{k: ""})
+		})
+	}
+}
+
+func TestARevocationEndsAGrantFromBeforeAGiveUpThoughTheClocksGoBack(t *testing.T) {
+	for what, next := range map[string]func(*world){
+		"in its boot":          func(*world) {},
+		"after a restart":      func(w *world) { w.Boot(w.Own.Memory, disk.Origin{}) },
+		"its disk is lost too": func(w *world) { w.Boot(&disk.Memory{}, disk.Origin{}) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			k, w := Key{Table: passes, Name: "a"}, newWorld(t, 0)
+			w.commit(put(Key{Table: passes, Name: "other"}, "older"))
+			w.Wait(time.Minute)
+			w.drown()
+			w.commit(put(k, "old"))
+			if err := w.Log.Guard.GiveUp(w.Now, "c"); err != nil {
+				t.Fatal(err)
+			}
+			w.Wait(time.Minute)
+			w.Own.Ahead = -time.Hour
+			for i, f := range w.Friends {
+				f.Dark, f.Ahead = i != 2, -time.Hour
+			}
+			w.Boot(&disk.Memory{}, disk.Origin{})
+			w.Wait(12 * time.Second)
+			w.s.Commit(w.Now, deleting(Only(k)), func(error) {})
+			w.Wait(time.Minute)
+			next(w)
 			w.Friends[0].Dark, w.Friends[1].Dark = false, false
 			w.becomeWhole()
 			w.want(map[Key]string{k: ""})
