@@ -22,7 +22,7 @@ func (d *daemon) HalfOpenEvents() uint64 { return d.halfOpenEvents.Load() }
 
 func (d *daemon) RenewPerson(name identity.Name) error {
 	holder := mail.Person{Name: string(name), Tray: folder.LastHolder(d.options.Dir, name)}
-	return d.change(func(now time.Duration, done func(error)) { d.node.People().RenewHolder(now, holder, done) })
+	return d.change(func(now time.Duration, done func(error)) { d.pages.shelf.RenewHolder(now, holder, done) })
 }
 
 func (d *daemon) KeyStamp() (stamp string, err error) {
