@@ -23,3 +23,7 @@ To wait for a look-up of the role's name was the other way. It would delay lette
 **Cost.** No byte in a sound network. While a role has a namesake, one certificate each way in every session, also after the role has ended.
 
 **Left.** A letter that leaves before the proof has come goes to the role, as under the limit "A name that was given twice". Version 0.7 passes no proof on.
+
+A tester showed two more holes on real processes, which the manual now names. Neither is fixed.
+After a revocation, held mail that asked for couriers fails early, as `adopt` takes no such letter into a role.
+And a sender behind a relay on 0.7 has no proof, so once the role has ended it refuses offers to the node. A look-up of an ended role's name would mend that.
