@@ -33,15 +33,21 @@ func (t *trimmer) Blank(record maillog.Record) (maillog.Text, []byte) {
 	l := readLetter(wire.NewReader(record.Data[1:]))
 	number := o.presentNumber(record.Mark, &l)
 	m, i := o.catalog.byNumber[number], o.ledger.finals.of(number)
+	lapsed, gone := o.ledger.lapses.of(number) >= 0, i < 0 && m == nil
+	copied := i >= 0 && t.log.Copier.Copied(o.ledger.home(i))
+	var kept letter.Trailer
+	if !gone && !copied { // the outcome has yet to name its person
+		kept = l.trailer.OnlyPerson()
+	}
 	switch {
-	case len(l.body) == 0 && l.trailer == l.trailer.OnlyPerson():
+	case len(l.body) == 0 && l.trailer == "":
 		return maillog.NoText, nil
-	case o.ledger.lapses.of(number) >= 0:
-	case i < 0 && m == nil:
+	case lapsed && (len(l.body) > 0 || l.trailer != kept):
+	case gone:
 		return maillog.NoText, nil
 	case i < 0:
 		return maillog.LiveText, nil
-	case !t.log.Copier.Copied(o.ledger.home(i)):
+	case !copied:
 		return maillog.DyingText, nil
 	case slices.Contains(purgedVerdicts[:], o.ledger.finals.Shared(i).verdict):
 		return maillog.DeadText, l.encodeSettled(o.ledger.finals.Shared(i).verdict)
@@ -50,7 +56,7 @@ func (t *trimmer) Blank(record maillog.Record) (maillog.Text, []byte) {
 	if r.Skip(hasTrailer) {
 		r.Bytes(letter.MaxTrailer)
 	}
-	return maillog.DeadText, append(appendTrailer([]byte{kindLetter, record.Data[1] | lapsedFlag}, l.trailer.OnlyPerson()), r.Rest()...)
+	return maillog.DeadText, append(appendTrailer([]byte{kindLetter, record.Data[1] | lapsedFlag}, kept), r.Rest()...)
 }
 
 // repeatPurge follows a body that was written again under a new number, so that an erasure since the old one still covers it.
