@@ -1,4 +1,4 @@
-"""Promise 3: a letter that was read is never `expired`. The short form of t-fix3-2: no spare, no give-up, and no mail while half open.
+"""Promise 3: a letter that was read is never `expired`. It takes no spare, no give-up, and no mail while half open.
 
 1. A clinic has the friends `old` and `other`. `other` goes off, and the clinic's folder is copied.
 2. The clinic runs on, and `old` holds its new mail. `old` goes off, and the clinic adds the friend `new`.
