@@ -6,8 +6,8 @@
 
 **Cause.** The link took its friend's limit to be its own. The photo used that up on paper, and every timer above the link then allowed for minutes of saving.
 
-**Fix.** A friend that sends what it could not have afforded has more, and the guess is dropped.
+**Fix.** Timers allow at most 10 s for the guess. That is enough for the catch-up that it was made for.
 
-**Left,** by reasoning: a burst of about two thirds of the allowance to all of it refutes nothing, and still lengthens the timers. Only a limit that the friend states would end that.
+**Tried first:** dropping the guess once the friend had sent what it could not have afforded. A photo of 12 kB refutes nothing, and the tester showed that it still held mail up.
 
 **Test.** The script `photo_from_a_mast_slows_a_rationed_home`.

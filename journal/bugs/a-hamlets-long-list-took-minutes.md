@@ -22,11 +22,11 @@
 
 **Two demands that could not both hold.** `TestMailForThousandsOfAbsentNamesTakesLittleOfAHamletsRadio` allowed 12% of the first minute. To find the names that are on within 30 s, all 2,400 must cross by then. At nearly 3 bytes each, that is 18% of a minute of 5 kbit/s. Ten seconds of the radio harm users less than minutes of waiting. The test now allows the list once and 6% beside it, and demands 8% of the next four minutes, which it did not check before.
 
-**A second tester** sent a neighbour's alert with only six new names. Those were left to the next ordinary poll, which was far behind in its round, and took over 300 s. They are now left to it only if it has room for all that wait, and take 5 s in the simulator.
+**A second tester** sent a neighbour's alert with only six new names. Those were left to the next ordinary poll, which was far behind in its round, and took over 300 s. They are now left to it only if it has room for all that wait, and take 5 s in the simulator. A second alert to only 30 names is looked up and not polled, and still took 160 s. So a name that the ration refuses counts as new too.
 
 **Left.** The ration holds about 3,000 names at 5 kbit/s. A longer list goes on at the slow pace.
 
-**Test.** `TestAHamletsLongListReachesThoseWhoAreOnOrComeBack`.
+**Tests.** `TestAHamletsLongListReachesThoseWhoAreOnOrComeBack`, and the script `second_alert_of_a_hamlet_waits_for_the_first`.
 
 **Second reading.** The sum is right: 7,200 bytes are 19% of a minute, and 14 to 18% were measured. But it forces the new bound only for a design that asks about each name. The test's coast has about 200 names, and a list of those that are on would be a twelfth as long. So this is a trade-off, which suits a coast of thousands, and no limit. It stands, since the new test demands 30 s where minutes passed.
 Two things had been loosened with no cause, and are back: 12% for the direction to the hamlet, which carries no list, and a first letter after one minute.

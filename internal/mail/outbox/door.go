@@ -153,7 +153,7 @@ func (d Door) Admit(now time.Duration, offer *mail.Offer, oneOfMany bool) error 
 		!flow.Fits[cargo](&d.o.loaded, now, nil, limit, len(offer.Body)+relay.Allowance(limit)/2) {
 		return errLoaded
 	}
-	return d.o.limits.admitToWay(now, offer)
+	return d.o.limits.admitToWay(now, offer, true)
 }
 
 // LookUpWay starts a look-up if an offer is refused for what is only assumed of its way. It reports whether it did.

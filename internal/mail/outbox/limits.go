@@ -93,6 +93,7 @@ func (l *limits) admit(now time.Duration, offer *mail.Offer) error {
 	if err := l.roomFor(offer); err != nil {
 		return err
 	}
+	lookedUp := !l.o.roles.isRole(offer.To) // no offer to a role is held for its way
 	if first, _ := l.o.roles.route(now, offer); first.to != offer.To {
 		offer = new(*offer)
 		offer.To = first.to
@@ -105,7 +106,7 @@ func (l *limits) admit(now time.Duration, offer *mail.Offer) error {
 		return err
 	}
 	if !offer.Urgent {
-		return cmp.Or(l.admitToWay(now, offer), l.admitToStage(now, offer))
+		return cmp.Or(l.admitToWay(now, offer, lookedUp), l.admitToStage(now, offer))
 	}
 	if wait := l.urgent.Take(now, letter.Count(offer.Size()), urgentBurst, urgentGap); wait > 0 {
 		return &mail.Busy{Cause: "this node has used up its allowance of urgent mail", RetryAfter: (wait + time.Second - 1).Truncate(time.Second)}
@@ -162,11 +163,12 @@ func (l *limits) admitToStage(now time.Duration, offer *mail.Offer) error {
 	return &mail.Busy{Cause: errBacklog.Cause, RetryAfter: min(time.Minute, (f.Wait - flow.Patience + time.Second).Truncate(time.Second))}
 }
 
-func (l *limits) admitToWay(now time.Duration, offer *mail.Offer) error {
+// admitToWay takes a name with no known way for absent, if that has been looked up.
+func (l *limits) admitToWay(now time.Duration, offer *mail.Offer, lookedUp bool) error {
 	o := l.o
 	q := o.queueOf(offer.To)
 	limit, known := o.way(now, offer.To, q)
-	if !known && o.strands(offer, q) {
+	if lookedUp && !known && o.strands(offer, q) {
 		return &mail.Busy{Cause: "as much mail is waiting for names out of reach as a slow link could carry by this deadline", RetryAfter: retryWhenFull}
 	}
 	if !flow.Fits(&o.loaded, now, q.pathIfAny(), limit, offer.Size()) {

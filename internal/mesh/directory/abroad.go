@@ -94,6 +94,7 @@ func (a *agent) inquireAbroad(now time.Duration, id wire.ID, q *inquiry, asker w
 		return
 	}
 	a.foremost, a.pollAt = append(a.foremost, id), now
+	a.unheard.add(now, []wire.ID{id})
 	a.dueAt = min(a.dueAt, now)
 	a.settle(now, id, q, entry{spare: q.record()}, false)
 }

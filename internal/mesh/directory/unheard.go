@@ -8,8 +8,8 @@ import (
 	"harborline.example/voltmesh/internal/wire"
 )
 
-// A round of a stub's polls takes minutes for a long list, and a name that is on would wait for its turn. So names of a roster
-// for which no poll stands cross at once in full packets, from a ration of their own.
+// A round of a stub's polls takes minutes for a long list, and a name that is on would wait for its turn. So names for
+// which no poll stands cross at once in full packets, from a ration of their own.
 const (
 	unheardBurst = 15 * time.Second // of the link's time, which is some thousands of names at 5 kbit/s
 	unheardShare = 2 * stubPollShare

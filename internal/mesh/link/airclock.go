@@ -169,7 +169,8 @@ func (l *Link) MediumWait(now time.Duration) time.Duration {
 	}
 	// When either end runs short, each of its packets waits for others that are being saved up for.
 	need := m.reserve() + m.OnAir(m.MTU)
-	return m.wait(now) + 4*max(l.set.airWait(m.endpoint, need), m.saving(l.turns.friendOwes.Owed(now), need))
+	friends := min(4*m.saving(l.turns.friendOwes.Owed(now), need), longestGuess)
+	return m.wait(now) + max(4*l.set.airWait(m.endpoint, need), friends)
 }
 
 // MediumWait is the least of its links'.

@@ -22,6 +22,9 @@ const (
 	// comes evenly. The last quarter is kept back: an image of the machine that is put back renews an allowance, and nothing can tell.
 	AllowanceSpan = (time.Hour + RadioQueue) / 2
 
+	// longestGuess bounds what timers allow for a friend's saving, since it may have no limit at all.
+	longestGuess = 10 * time.Second
+
 	reserveExchanges = 4
 	sessionExchanges = 12
 	nearlyWhole      = AllowanceSpan / 4
@@ -88,17 +91,11 @@ func (t Transport) saving(owed, air time.Duration) time.Duration {
 }
 
 // chargeFriend follows the friend's allowance, which is most likely the same as this node's. It adds a quarter for the frames that were lost.
-// A friend that sends what it could not have afforded has more.
 func (l *Link) chargeFriend(now time.Duration, m *medium) {
-	t := &l.turns
-	if m.Airtime == 0 || m.heard == 0 || t.friendHasMore {
-		return
+	if m.Airtime > 0 && m.heard > 0 {
+		owed := l.turns.friendOwes.Owed(now) + m.earning(m.OnAir(m.heard))*5/4
+		l.turns.friendOwes, m.heard = Allowance(now+min(owed, AllowanceSpan)), 0
 	}
-	owed := t.friendOwes.Owed(now) + m.earning(m.OnAir(m.heard))*5/4
-	if t.friendHasMore = !t.friendSpent.Take(now, m.Transport, m.heard); t.friendHasMore {
-		owed = 0
-	}
-	t.friendOwes, m.heard = Allowance(now+min(owed, AllowanceSpan)), 0
 }
 
 // frameWait is how long until a frame may go that has so many bytes of a parcel. Mail to one friend does not keep another from linking.

@@ -1,7 +1,7 @@
 """Promise 6 (docs/promises.md): once a path has been up for 30 s, mail between its ends flows again.
 
 A home on a battery limits its radio with airtime=1. The mast, its friend, has no limit. The clinic is wired to the mast.
-1. The clinic sends the home a photo of 20 kB. The home spends about 4 s of its 9 s of airtime.
+1. The clinic sends the home a photo of 12 kB. The home spends about 4 s of its 9 s of airtime.
 2. The clinic is off for 45 s, and the home writes to it meanwhile.
 Three such villages run side by side, each on its own frequency.
 
@@ -18,7 +18,7 @@ private_namespaces()
 from links7_rig import CONTROL, Letters, add, befriend, boot, need, say
 from outside7_rig import Radios
 
-LIMIT, OFF, PHOTO = (int(os.environ.get(key, usual)) for key, usual in (("FAULT_LIMIT", 35), ("FAULT_OFF", 45), ("FAULT_PHOTO", 20_000)))
+LIMIT, OFF, PHOTO = (int(os.environ.get(key, usual)) for key, usual in (("FAULT_LIMIT", 35), ("FAULT_OFF", 45), ("FAULT_PHOTO", 12_000)))
 
 
 def play(nodes):
