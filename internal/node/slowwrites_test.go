@@ -24,6 +24,20 @@ func TestALongAlertTakesFewCommitsAtFriendsWithSlowDisks(t *testing.T) {
 	w.startAlert(a)
 }
 
+func TestTheStepsOfALongListShareTheSyncsOfSlowFriends(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := twoTowns(t, 1+seed, 2, 100_000)
+		const sync = 2500 * ms
+		w.SetDiskDelay("h1", sync)
+		w.SetDiskDelay("h2", sync)
+		began := w.Now()
+		if w.startAlert(urgentAlert("flood", 40_000)); w.Now()-began > 5*sync {
+			t.Errorf("seed %d: its answer took %v", 1+seed, w.Now()-began)
+		}
+	}
+}
+
 func TestACatchUpGivesASlowDiskLargeCommits(t *testing.T) {
 	t.Parallel()
 	const photos = 60

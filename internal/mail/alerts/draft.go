@@ -57,7 +57,7 @@ func (s *Sender) advanceDrafts(now time.Duration) {
 	})
 	for len(s.drafts) > 0 {
 		d := s.drafts[0]
-		step := d.steps.Next(now, s.log, alertStep, outbox.MaxBacklog/2)
+		step := d.steps.NextSoon(now, s.log, alertStep, outbox.MaxBacklog/2)
 		if step == 0 {
 			return
 		}
