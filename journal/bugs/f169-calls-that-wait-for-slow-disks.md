@@ -4,7 +4,7 @@
 
 | Script | Cause | Fix | Before; after | Test |
 |---|---|---|---|---|
-| `long_alert_waits_for_dozens_of_syncs` | A wait of 2 s for a disk halved the list's step, as one for a thin link does. | The step still doubles while only disks are awaited. | 40 to 48 s; 22 | `TestALongAlertTakesFewCommitsAtFriendsWithSlowDisks` |
+| `long_alert_waits_for_dozens_of_syncs` | A wait of 2 s for a disk halved the list's step, as one for a thin link does. | The step still doubles while only disks are awaited. | 40 to 48 s; 22, and [now 8](a-long-list-waited-for-each-sync.md) | `TestALongAlertTakesFewCommitsAtFriendsWithSlowDisks` |
 | `outbox_is_refused_while_a_slow_disk_notes_deadlines` | One lapse that was not yet synced failed the page, and there was always one. | The call waits for the disk, and then needs only the lapses that were late when it began. | 96% refused; none of 80 | The script, and `TestACallThatHasWaitedForASlowDiskNeedsNoLaterLapse` |
 | `slow_disk_takes_minutes_to_catch_up` | At most 128 KiB could wait for the disk. | A disk that is slow and has room may have 1 MiB waiting. | 78 s; 60 | `TestACatchUpGivesASlowDiskLargeCommits` |
 
