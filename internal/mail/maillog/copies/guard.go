@@ -76,11 +76,12 @@ type Guard struct {
 
 	closedAt time.Duration // while it is behind, it has not been open since then; see sighting.go
 
-	sign     sign
-	catchUp  *catchUp // while behind, once the disk has been read
-	caughtUp bool     // in this boot
-	knewOfIt bool     // the loss, from its start on; see past.Sign
-	forsaken bool     // the absent disk; see disk.Write.Provisional
+	sign         sign
+	catchUp      *catchUp // while behind, once the disk has been read
+	caughtUp     bool     // in this boot
+	copyIsLatest bool     // a friend that stayed on has shown that of a copied folder, before a pause
+	knewOfIt     bool     // the loss, from its start on; see past.Sign
+	forsaken     bool     // the absent disk; see disk.Write.Provisional
 
 	lodged mark.Term // the last half-open term that this boot has made
 	pause

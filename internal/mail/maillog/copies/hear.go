@@ -127,7 +127,9 @@ func (g *Guard) hearForCatchUp(f *friend, m *keeper.Message, held past.Term, gen
 	g.passTrimmed(m)
 	c.Blind = c.Blind || g.secrets.departed(m.Friends)
 	g.unproven = g.unproven && !c.Found.KnownBy(m, &held, &c.own.Term)
-	return c.hear(f, m, held, genuine)
+	stands := c.hear(f, m, held, genuine)
+	g.copyIsLatest = g.copyIsLatest || c.copied && c.reminded
+	return stands
 }
 
 func (g *Guard) hearBatch(now time.Duration, f *friend, m *keeper.Message) {

@@ -79,7 +79,7 @@ func (g *Guard) close(now time.Duration, cause string) {
 	if g.state.Circumstances &= local.Restored | local.Copied; !g.CatchingUp() {
 		g.state.GivenUp = nil
 	}
-	g.phase, g.life, g.catchUp = behind, g.random.Uint32()|1, nil
+	g.phase, g.life, g.catchUp, g.copyIsLatest = behind, g.random.Uint32()|1, nil, false
 	g.dismiss()
 	g.disk.ResetAge(now)
 	g.forgetSightings(now)
@@ -97,9 +97,12 @@ func (g *Guard) closeAtBoot(now time.Duration, cause string) {
 	if g.origin.Resumed && g.state.Cause != "" { // it is the same catch-up, so whoever was given up stays so
 		g.phase = behind
 	}
-	epoch, tombstones := g.state.Epoch, g.state.Tombstones
+	epoch, tombstones, moved := g.state.Epoch, g.state.Tombstones, local.MovedWhole
+	if g.state.Cause != "" { // a disk that was behind when it stopped is no better for a move
+		moved &= g.state.Circumstances
+	}
 	if g.close(now, cause); g.origin.Whole && cause == g.origin.Suspect { // its friends' copies have lost nothing
-		g.state.Epoch, g.state.Tombstones, g.state.Circumstances = epoch, tombstones, g.state.Circumstances|local.MovedWhole
+		g.state.Epoch, g.state.Tombstones, g.state.Circumstances = epoch, tombstones, g.state.Circumstances|moved
 	}
 	g.sign.AtBoot, g.state.Circumstances = true, g.state.Circumstances|local.KnownAtBoot
 	if g.origin.Restored {
